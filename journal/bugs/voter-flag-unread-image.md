@@ -22,3 +22,6 @@ would then suffice for a recovery.
 **Limit:** If the other voters have neither an image nor a roster file and their `cluster.toml` has the same edit, they
 do not wait: in one run they were `degraded` without sessions until the flag was corrected.
 The refusing node's image stays on disk.
+
+**Unreadable image:** The check first ignored an I/O error, so the node started. It now refuses if the image exists and cannot
+be read. Test: `test_a_voter_with_an_unreadable_image_refuses_to_start_as_a_non_voter`.

@@ -37,6 +37,16 @@ def test_a_voter_that_cannot_save_its_table_exits_with_1(create_cluster: Callabl
     assert [process.wait(30) for process in processes] == [1, 0, 0]
 
 
+def test_a_voter_with_an_unreadable_image_refuses_to_start_as_a_non_voter(cluster: LocalCluster) -> None:
+    cluster.stop()
+    image_path = cluster.directory / "data/tracker-1/image"
+    image_path.unlink(missing_ok=True)
+    image_path.mkdir()  # Every read fails with EISDIR.
+    config_path = cluster.directory / "cluster.toml"
+    config_path.write_text(config_path.read_text().replace("voter = true", "voter = false", 1))
+    assert "unreadable image" in cluster.run("tracker", "--name", "tracker-1", expected_exit_code=1).stderr
+
+
 def test_a_voter_with_an_image_refuses_to_start_as_a_non_voter(cluster: LocalCluster) -> None:
     network = Network(cluster)
     network.establish_session(40000)
