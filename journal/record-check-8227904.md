@@ -32,10 +32,6 @@ They come from several model testers, on 8227904 to e392f68.
 | Sessions | Fragmented IPv4 datagrams were lost in 2 of 44 faults on shared cores, and not on cores of their own. |
 | Sessions | By reading: if the horizons move during a reload, unconfirmed address pairs can be evicted. |
 | History | A live session got an `expired` row after a one-way cut of the primary. Four sessions had duplicate rows. |
-| Voters | By reading: `check_voter_flag` lets a node start whose image cannot be read. |
 | Routers | A filter whose sends to `next_hop` are refused is `ready` before it probes; its restart lost 35 packets once. |
 | Routers | By reading: a second copy of `tunnels` replaces the first one's nftables table. An edit of its interfaces, table or priority leaves the old rules. |
 | Operations | Under `up`, `cluster replace` of a killed node to another local address once left it unreachable. |
-| Operations | A voter without `webhook.url` discards notifications silently. |
-| Rules | An import that renames the only server at an address gives the new one the old one's limits and timed block. |
-| Rules | A push restores a server whose removal under 0.1.0 is older than the node's history. One rollback at version 1 returned 404. |

@@ -1,10 +1,13 @@
 #include "rules/change_log.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <xxhash.h>
 
 #include <algorithm>
 
 #include "rules/field_codec.h"
+#include "rules/server_edit.h"
 
 namespace seawall::rules {
 
@@ -13,6 +16,15 @@ static bool is_known(ChangeKind value) { return value <= ChangeKind::kOverride; 
 
 static void visit_fields(auto& codec, Is<ChangeRecord> auto& record) {
   codec(record.version, record.request_id, record.time, record.kind, record.author, record.summary);
+}
+static void visit_fields(auto& codec, Is<ServerRename> auto& rename) {
+  for (auto* identity : {&rename.former_identity, &rename.latest_identity}) {
+    // An encoded integer has at most 63 bits.
+    auto high_bits = static_cast<uint32_t>(*identity >> 32);
+    auto low_bits = static_cast<uint32_t>(*identity);
+    codec(high_bits, low_bits);
+    if constexpr (requires { *identity = 0; }) *identity = uint64_t{high_bits} << 32 | low_bits;
+  }
 }
 static void visit_fields(auto& codec, Is<ChangeLog> auto& log) {
   codec(log.policy_version, log.file_version, log.bulk_version, log.complete_after_version, log.records,
@@ -59,6 +71,7 @@ ChangeLog decode_with_bitmap(ByteView encoded, uint64_t version, Bytes& origin_b
   decoder(log, origin_bitmap);
   log.has_unknown_origins = !log.has_policy_record();
   if (!decoder.is_at_end()) decoder(log.has_unknown_origins);
+  if (!decoder.is_at_end()) decoder(log.was_copy_pushed, log.renames);
   decoder.require_end();
   return log;
 }
@@ -111,7 +124,7 @@ void ChangeLog::add_replaced_item(uint64_t hash, Origin origin) {
 }
 
 void ChangeLog::remove_replaced_items(std::vector<uint64_t> hashes) {
-  std::ranges::sort(hashes);
+  hashes = expand_identities(std::move(hashes));
   for (Bytes* list : {&replaced_file_items, &replaced_edit_items}) {
     const Bytes previous = std::exchange(*list, {});
     for (ByteReader reader(previous); reader.get_remaining_size() != 0;) {
@@ -119,6 +132,43 @@ void ChangeLog::remove_replaced_items(std::vector<uint64_t> hashes) {
       if (!std::ranges::binary_search(hashes, hash)) ByteWriter(*list).write(hash);
     }
   }
+}
+
+void ChangeLog::record_renames(std::span<const Server> previous_servers, std::span<const Server> servers) {
+  if (!renames.empty()) {
+    absl::flat_hash_set<uint64_t> listed_identities;  // A former name that is listed again is no alias.
+    for (const Server& server : servers) listed_identities.insert(hash_identity(server));
+    std::erase_if(renames,
+                  [&](const ServerRename& entry) { return listed_identities.contains(entry.former_identity); });
+  }
+  absl::flat_hash_map<uint64_t, uint64_t> new_identities;
+  for (const Server& server : previous_servers) {
+    const Server* successor =
+        find_successor(server, std::ranges::equal_range(previous_servers, server.address, {}, &Server::address),
+                       std::ranges::equal_range(servers, server.address, {}, &Server::address));
+    if (successor == nullptr || successor->name == server.name) continue;
+    renames.push_back({hash_identity(server), hash_identity(*successor)});
+    new_identities[renames.back().former_identity] = renames.back().latest_identity;
+  }
+  if (new_identities.empty()) return;
+  if (renames.size() > kReplacedItemCountMax) renames.erase(renames.begin(), renames.end() - kReplacedItemCountMax);
+  for (ServerRename& rename : renames) {
+    const auto entry = new_identities.find(rename.latest_identity);
+    if (entry != new_identities.end()) rename.latest_identity = entry->second;
+  }
+}
+
+std::vector<uint64_t> ChangeLog::expand_identities(std::vector<uint64_t> hashes) const {
+  absl::flat_hash_set<uint64_t> expanded(hashes.begin(), hashes.end());
+  for (const ServerRename& rename : renames) {
+    if (expanded.contains(rename.former_identity)) expanded.insert(rename.latest_identity);
+  }
+  for (const ServerRename& rename : renames) {
+    if (expanded.contains(rename.latest_identity)) expanded.insert(rename.former_identity);
+  }
+  hashes.assign(expanded.begin(), expanded.end());
+  std::ranges::sort(hashes);
+  return hashes;
 }
 
 std::vector<uint64_t> ChangeLog::list_replaced_items() const {
@@ -157,7 +207,7 @@ ChangeLog make_initial_log(const Spec& file) {
 Bytes encode_change_log(const ChangeLog& log, const Spec& spec) {
   Bytes bitmap(get_bitmap_size(spec));
   visit_origins(spec, [&](size_t index, Origin origin) { bitmap[index / 8] |= (origin.is_edit ? 1 : 0) << index % 8; });
-  return encode_fields(kChangeLogFormatVersion, log, bitmap, log.has_unknown_origins);
+  return encode_fields(kChangeLogFormatVersion, log, bitmap, log.has_unknown_origins, log.was_copy_pushed, log.renames);
 }
 
 ChangeLog decode_change_log(ByteView encoded, uint64_t version) {

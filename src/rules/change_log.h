@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,14 @@ struct ChangeRecord {
   bool operator==(const ChangeRecord&) const = default;
 };
 
+/// Two results of hash_identity for one server.
+struct ServerRename {
+  uint64_t former_identity = 0;
+  uint64_t latest_identity = 0;
+
+  bool operator==(const ServerRename&) const = default;
+};
+
 struct ChangeLog {
   /// By ChangeKind, so that frequent server edits displace no record of a push or a block.
   static constexpr std::array<size_t, 3> kRecordCountsMax{128, 1024, 256};
@@ -42,16 +51,23 @@ struct ChangeLog {
   uint64_t complete_after_version = 0;
   std::vector<ChangeRecord> records;  ///< In ascending order of version.
   /// The 8-byte hashes of the last items that edits replaced or removed, by their origin. A file that has such an item
-  /// predates the edit.
+  /// predates the edit. The identity of an absent item is listed if an edit, and not a push, removed it.
   Bytes replaced_file_items;
   Bytes replaced_edit_items;
   /// The servers come from a set without a log, so an unrecorded edit may have added, changed or removed any.
   bool has_unknown_origins = false;
+  /// The origins are unknown although there were pushes, because each of those files was a copy of such a set.
+  bool was_copy_pushed = false;
+  std::vector<ServerRename> renames;  ///< The last kReplacedItemCountMax, oldest first.
 
   void add_record(ChangeRecord record);
   void add_replaced_item(uint64_t hash, Origin origin);
   /// Forgets `hashes`, of items that a push has replaced or removed after any edit.
   void remove_replaced_items(std::vector<uint64_t> hashes);
+  /// Records the renames of a change. Both lists are sorted, and have all servers at the addresses that it touches.
+  void record_renames(std::span<const Server> previous_servers, std::span<const Server> servers);
+  /// Returns `hashes`, sorted, with all identities of each renamed server that has one among them.
+  std::vector<uint64_t> expand_identities(std::vector<uint64_t> hashes) const;
   bool has_policy_record() const;
   /// Returns whether edits may have changed or removed a file's servers without a record.
   bool may_lack_edits() const { return policy_version > 1 && has_unknown_origins; }

@@ -13,7 +13,8 @@ static bool is_known(ServerChoice value) { return value <= ServerChoice::kReplac
 static bool is_known(ChangeStatus value) { return value <= ChangeStatus::kUnknown; }
 
 static void visit_fields(auto& codec, Is<Push> auto& push) {
-  codec(push.encoded_spec, push.server_choice, push.is_rollback, push.undone_policy_version, push.encoded_log);
+  codec(push.encoded_spec, push.server_choice, push.is_rollback, push.undone_policy_version, push.encoded_log,
+        push.has_unknown_origins);
 }
 static void visit_fields(auto& codec, Is<OmittedSettings> auto& omitted) {
   codec(omitted.is_name_omitted, omitted.are_limits_omitted);

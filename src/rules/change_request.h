@@ -28,6 +28,9 @@ struct Push {
   std::optional<uint64_t> undone_policy_version;
   /// The change log of the spec, with the origins of its items. Only a rollback and a cluster's first push use it.
   Bytes encoded_log;
+  /// The file derives from `rules show` of a set with unknown origins, so it also lists the servers of unrecorded
+  /// edits.
+  bool has_unknown_origins = false;
 };
 
 /// A `server` is an address or the unique name of a listed server. In a block, empty means all servers.

@@ -75,14 +75,8 @@ std::vector<Rule> retarget_block(const Rule& rule, std::span<const Server> previ
     blocked = std::ranges::find_if(servers, is_blocked);  // It was removed, and is listed again.
     if (blocked == servers.end()) return {};
   }
-  auto successor = std::ranges::find(servers, blocked->name, &Server::name);
-  if (successor == servers.end()) {
-    successor = std::ranges::find_if(servers, [&](const Server& renamed) {
-      return is_conflicting(renamed, *blocked) &&
-             std::ranges::count(previous_servers, renamed.name, &Server::name) == 0;
-    });
-  }
-  if (successor == servers.end()) return {};
+  const Server* successor = find_successor(*blocked, previous_servers, servers);
+  if (successor == nullptr) return {};
   std::vector<Rule> rules = make_block_rules(source, make_server_target(*successor, servers.size() > 1));
   for (Rule& added : rules) added.expiry_time = rule.expiry_time;
   return rules;

@@ -259,12 +259,22 @@ void read_origins(const TomlTable& table, Spec& spec) {
     server.origin.is_edit =
         edited_servers.contains({server.address, ""}) || edited_servers.contains({server.address, server.name});
   }
-  spec.replaced_items.is_incomplete = table.get_boolean("incomplete", false);
+  spec.replaced_items.is_incomplete = table.get_boolean("incomplete", spec.replaced_items.is_incomplete);
   mark_items("rules", spec.rules, parse_name, &Rule::name);
   mark_items("modes", spec.modes, parse_address, &ServerMode::address);
   const auto parse_hash = [](std::string_view text) { return parse_unsigned(text, 0, UINT64_MAX, "the hash"); };
   for (const TomlValue& value : table.get_list("replaced"))
     spec.replaced_items.hashes.push_back(value.parse_with(parse_hash));
+}
+
+/// Returns whether the file states exactly the limits of format 1, as `rules show` of release 0.1.0 prints them.
+bool is_format1_copy(const TomlTable& root) {
+  const auto has_format1_fields = [](const TomlTable& table, const auto& fields) {
+    return std::ranges::all_of(
+        fields, [&](const auto& field) { return table.contains(field.key) == (field.first_format_version == 1); });
+  };
+  return has_format1_fields(root.get_table("site"), kSiteLimitFields) &&
+         has_format1_fields(root.get_table("limits").get_table(kDefaultLimitsName), kServerLimitFields);
 }
 
 Spec read_spec(const TomlDocument& document, const std::optional<std::filesystem::path>& list_directory) {
@@ -280,6 +290,7 @@ Spec read_spec(const TomlDocument& document, const std::optional<std::filesystem
   spec.modes = read_modes(root, validator);
   const std::vector<TomlTable> rule_tables = root.get_tables("rule");
   spec.rules = read_rules(rule_tables, validator);
+  spec.replaced_items.is_incomplete = spec.version > 1 && is_format1_copy(root);  // No edit makes version 1.
   read_origins(root.get_table("edited"), spec);
 
   // A mistyped key comes first, because it is often why a rule is invalid.

@@ -67,15 +67,15 @@ void merge_items(const std::vector<Item>& current, const MergeContext& context, 
     const bool is_current = conflicts.size() == 1 && current[conflicts[0]] == item;
     const auto edited_count =
         std::ranges::count_if(conflicts, [&](size_t index) { return current[index].origin.is_edit; });
-    const bool is_removed_by_edit = context.is_rollback && conflicts.empty() &&
-                                    std::ranges::binary_search(context.replaced_hashes, hash_identity(item));
-    if (is_removed_by_edit || (item.origin.is_edit && edited_count == std::ssize(conflicts) &&
-                               (edited_count > 0 || context.may_have_later_edits))) {
+    const bool is_removed_by_edit =
+        conflicts.empty() && std::ranges::binary_search(context.replaced_hashes, hash_identity(item));
+    if ((context.is_rollback && is_removed_by_edit) || (item.origin.is_edit && edited_count == std::ssize(conflicts) &&
+                                                        (edited_count > 0 || context.may_have_later_edits))) {
       if (conflicts.empty()) omitted.add_item(item);
       continue;
     }
-    const bool is_replaced_copy =
-        edited_count == std::ssize(conflicts) && std::ranges::binary_search(context.replaced_hashes, hash_item(item));
+    const bool is_edit_last = conflicts.empty() ? is_removed_by_edit : edited_count == std::ssize(conflicts);
+    const bool is_replaced_copy = is_edit_last && std::ranges::binary_search(context.replaced_hashes, hash_item(item));
     const bool is_outdated = !is_current && (is_replaced_copy || (context.is_rollback && edited_count > 0));
     if (is_outdated) {
       kept.add_item(item);
@@ -128,10 +128,17 @@ bool is_rollback_to_predecessor(const ChangeLog& log, const Push& push) {
          (push.undone_policy_version || decode_header(push.encoded_spec).version + 1 == log.policy_version);
 }
 
+/// Returns whether the servers may differ from the file of `push` by unrecorded edits. A copy that was pushed contains
+/// those edits, so they are missing only in a file that is no such copy.
+bool are_origins_unknown(const ChangeLog& log, const Push& push) {
+  if (log.was_copy_pushed && (push.has_unknown_origins || push.is_rollback)) return false;
+  return log.has_unknown_origins && !is_rollback_to_predecessor(log, push);
+}
+
 }  // namespace
 
 bool may_undo_unrecorded_edits(const ChangeLog& log, const Push& push) {
-  return push.server_choice == ServerChoice::kMerge && log.may_lack_edits() && !is_rollback_to_predecessor(log, push);
+  return push.server_choice == ServerChoice::kMerge && log.may_lack_edits() && are_origins_unknown(log, push);
 }
 
 std::vector<Server> list_missing_servers(std::span<const Server> servers, const Spec& spec) {
@@ -155,10 +162,10 @@ void add_unrecorded_edit_hazard(std::string_view verb, std::span<const Server> s
 Spec merge_push(const Spec& current, const ChangeLog& log, Spec file, const Push& push,
                 std::vector<std::string>& notes) {
   const uint64_t file_version = decode_header(push.encoded_spec).version;
-  MergeContext context{log.list_replaced_items(), push.is_rollback,
+  MergeContext context{log.expand_identities(log.list_replaced_items()), push.is_rollback,
                        log.may_have_change_after(file_version, ChangeKind::kServers)};
   if (push.server_choice == ServerChoice::kMerge) {
-    const bool may_remove_servers = !log.has_unknown_origins || is_rollback_to_predecessor(log, push);
+    const bool may_remove_servers = !are_origins_unknown(log, push);
     const std::vector<Server> servers =
         may_remove_servers ? current.servers : mark_unlisted_servers(current.servers, file, notes);
     merge_items(servers, context, "Servers", file.servers, notes);

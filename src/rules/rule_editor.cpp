@@ -37,18 +37,26 @@ bool has_overwritten_edit(const Spec& current, const Spec& merged) {
 }
 
 /// Records that an edit replaced or removed `item`. Its identity stops a rollback from restoring an older state of it.
-void record_replaced_item(const auto& item, ChangeLog& log) {
+void record_replaced_item(const auto& item, bool is_removed, ChangeLog& log) {
   log.add_replaced_item(hash_item(item), item.origin);
-  if (!item.origin.is_edit) log.add_replaced_item(hash_identity(item), item.origin);
+  if (is_removed || !item.origin.is_edit) log.add_replaced_item(hash_identity(item), item.origin);
 }
 
 /// Records what an edit did to `server`, at whose address it leaves `successors`.
 void record_replaced_server(const Server& server, std::span<const Server> successors, ChangeLog& log) {
   const auto successor = std::ranges::find(successors, server.name, &Server::name);
   if (successor != successors.end() && *successor == server) return;  // Only its origin changes.
-  record_replaced_item(server, log);
-  if (server.origin.is_edit && successor == successors.end())
-    log.add_replaced_item(hash_identity(server), server.origin);
+  record_replaced_item(server, /*is_removed=*/successor == successors.end(), log);
+}
+
+void record_planned_renames(const Spec& current, const ServerEditPlan& plan, ChangeLog& log) {
+  std::vector<Server> previous_servers;
+  std::vector<Server> planned_servers;
+  for (const auto& [address, servers] : plan.servers_by_address) {
+    std::ranges::copy(find_servers(current, address), std::back_inserter(previous_servers));
+    std::ranges::copy(servers, std::back_inserter(planned_servers));
+  }
+  log.record_renames(previous_servers, planned_servers);
 }
 
 /// Returns both hashes of each item of `current` that `merged` lacks.
@@ -158,7 +166,7 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
                   log_.policy_version);
   }
   Spec file = decode(push.encoded_spec);
-  const bool has_unknown_origins = push.is_rollback && decode_change_log(push.encoded_log, file).has_unknown_origins;
+  const ChangeLog restored_log = push.is_rollback ? decode_change_log(push.encoded_log, file) : ChangeLog{};
   const uint64_t file_version = std::exchange(file.version, spec_.version);
   require_spare_versions(file_version, spec_.version);
   for (const Rule& rule : file.rules) {
@@ -193,9 +201,19 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
   attempt.require_confirmation();
 
   log_.remove_replaced_items(hash_displaced_items(spec_, merged));
-  // A rollback that keeps the servers says nothing about their origins, because it compares them with no file.
-  if (!push.is_rollback || push.server_choice != ServerChoice::kKeep) log_.has_unknown_origins = has_unknown_origins;
-  for (const Server& server : ignored_servers) log_.add_replaced_item(hash_item(server), {});
+  log_.record_renames(spec_.servers, merged.servers);
+  if (!push.is_rollback) {
+    log_.has_unknown_origins &= push.has_unknown_origins;
+    log_.was_copy_pushed = log_.has_unknown_origins;
+  } else if (push.server_choice != ServerChoice::kKeep) {  // Otherwise it compares the servers with no file.
+    log_.has_unknown_origins = restored_log.has_unknown_origins;
+    log_.was_copy_pushed = restored_log.was_copy_pushed;
+  }
+  for (const Server& server : ignored_servers) {
+    log_.add_replaced_item(hash_item(server), {});
+    if (std::ranges::count(find_servers(spec_, server.address), server.name, &Server::name) == 0)
+      log_.add_replaced_item(hash_identity(server), {});
+  }
   ChangeRecord& record = attempt.record;
   const std::vector<Change> changes = diff_specs(spec_, merged);
   record.version = std::max(record.version, file_version);
@@ -230,6 +248,7 @@ void RuleEditor::apply_operation(const ServerEdit& edit, Attempt& attempt) {
   for (const Server& server : plan.replaced_servers) {
     record_replaced_server(server, plan.servers_by_address.at(server.address), log_);
   }
+  record_planned_renames(spec_, plan, log_);
   apply_server_plan(spec_, std::move(plan));
 }
 
@@ -321,7 +340,7 @@ void RuleEditor::retarget_timed_blocks(const ServersByAddress& previous_servers,
     blocks.reserve(new_blocks.size());
     for (const auto& [name, block] : new_blocks) blocks.push_back(block);
     put_timed_blocks(blocks);
-    for (const auto& [name, block] : old_blocks) log_.add_replaced_item(hash_item(block), block.origin);
+    for (const auto& [name, block] : old_blocks) record_replaced_item(block, !new_blocks.contains(name), log_);
   } catch (const Error& error) {
     spec_.rules = std::move(previous_rules);
     notes.push_back(fmt::format("The timed blocks of the changed servers keep their ports: {}", error.what()));
@@ -357,7 +376,7 @@ void RuleEditor::apply_operation(const SetMode& setting, Attempt& attempt) {
   const bool is_listed = position != spec_.modes.end() && position->address == target->address;
   if (is_listed ? position->mode == setting.mode && position->origin.is_edit : !setting.mode) return;
   if (is_listed) {
-    record_replaced_item(*position, log_);
+    record_replaced_item(*position, /*is_removed=*/!setting.mode, log_);
     position = spec_.modes.erase(position);
   } else if (spec_.modes.size() == kNamedItemCountMax) {
     throw Error("{} servers have a mode of their own, which is the limit; change their prefix", kNamedItemCountMax);
@@ -379,7 +398,7 @@ std::optional<std::string> RuleEditor::remove_rules(const std::function<bool(con
   for (const Rule& rule : spec_.rules) {
     if (!is_removed(rule)) continue;
     names.push_back(rule.name);
-    record_replaced_item(rule, log_);
+    record_replaced_item(rule, /*is_removed=*/true, log_);
   }
   std::erase_if(spec_.rules, is_removed);
   return names.empty() ? std::nullopt : std::optional(summarize_phrases(names, names.size()));

@@ -24,9 +24,9 @@ class RuleEditor {
   ChangeResult apply_request(const ChangeRequest& request, int64_t now);
   /// Renumbers the content, so that it supersedes a set that another primary numbered up to `version` - 1.
   void raise_version(uint64_t version) { spec_.version = std::max(spec_.version, version); }
-  /// Records that the set is a cluster's initial file, so the origins of its servers are known.
+  /// Records that the set is a cluster's initial file, stored without a log. Above version 1, it may be a backup.
   void record_initial_file() {
-    spec_.replaced_items = {};
+    spec_.replaced_items = {.is_incomplete = spec_.version > 1};
     log_ = make_initial_log(spec_);
   }
 

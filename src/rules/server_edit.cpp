@@ -200,6 +200,17 @@ bool is_conflicting(const Server& left, const Server& right) {
           find_overlapping_service(left.policy, right.policy) != nullptr);
 }
 
+const Server* find_successor(const Server& server, std::span<const Server> previous_servers,
+                             std::span<const Server> servers) {
+  auto successor = std::ranges::find(servers, server.name, &Server::name);
+  if (successor == servers.end()) {
+    successor = std::ranges::find_if(servers, [&](const Server& renamed) {
+      return is_conflicting(renamed, server) && std::ranges::count(previous_servers, renamed.name, &Server::name) == 0;
+    });
+  }
+  return successor == servers.end() ? nullptr : &*successor;
+}
+
 std::optional<Address> try_parse_address(std::string_view identifier) {
   try {
     return parse_address(identifier);

@@ -45,6 +45,10 @@ Spec apply_server_edit(Spec spec, const ServerEdit& edit);
 
 /// Returns whether two servers cannot both be listed.
 bool is_conflicting(const Server& left, const Server& right);
+/// Returns the server of `servers` that has the name of `server`, or else replaces it under a name that
+/// `previous_servers` lacks, or null. Both lists are of its address.
+const Server* find_successor(const Server& server, std::span<const Server> previous_servers,
+                             std::span<const Server> servers);
 /// Returns no value if `identifier` is not an address, and so is a name.
 std::optional<Address> try_parse_address(std::string_view identifier);
 /// Returns the listed servers at an address, or the one with a name. Throws an Error if the name is not unique.

@@ -10,6 +10,7 @@ from test_rules import get_server_addresses
 
 HEADER_SIZE = 32
 RECORD_HEADER_SIZE = 12
+RELEASED_BACKUP_PATH = Path(__file__).parents[1] / "fixtures/commit-1fad856/shown-rules.toml"
 SERVERS = ["198.51.100.1", "198.51.100.2", "198.51.100.3"]
 
 
@@ -72,6 +73,47 @@ def test_origins_stay_unknown_after_a_restore(site: LocalCluster) -> None:
     restore_shown_rules(site)
     site.run("rules", "push", write_rules(site, 3, []))
     assert get_server_addresses(site) == SERVERS[:1]
+
+
+def test_origins_stay_unknown_after_a_push_of_the_shown_rules(site: LocalCluster) -> None:
+    change_rules(site, "add-server", SERVERS[0], "udp/1")
+    restart_without_change_logs(site)
+    copy_path = site.directory / "copy.toml"
+    copy_path.write_text(site.run("rules", "show").stdout.replace("version = 2", "version = 3"))
+    site.run("rules", "push", copy_path)
+    site.run("rules", "push", write_rules(site, 4, []))
+    assert get_server_addresses(site) == SERVERS[:1]
+
+
+@pytest.mark.parametrize("is_released_backup", [True, False])
+def test_an_initial_file_has_unknown_origins_only_if_it_is_a_released_backup(
+    create_cluster: Callable[..., LocalCluster], is_released_backup: bool
+) -> None:
+    cluster = create_cluster("--filters", 1)
+    initial_path = RELEASED_BACKUP_PATH if is_released_backup else write_rules(cluster, 3, SERVERS)
+    (cluster.directory / "rules.toml").write_text(initial_path.read_text())
+    cluster.start()
+    addresses = get_server_addresses(cluster)
+    assert addresses
+    tables = initial_path.read_text().split("\n\n")
+    path = write_rules(cluster, 4, [])
+    used_tables = [table for table in tables if table.startswith(("[limits.large", "[profiles"))]
+    path.write_text("\n".join([path.read_text(), *used_tables]))
+    cluster.run("rules", "push", path)
+    assert get_server_addresses(cluster) == (addresses if is_released_backup else [])
+
+
+def test_a_removal_before_the_history_is_undone_only_with_confirmation(site: LocalCluster) -> None:
+    change_rules(site, "push", write_rules(site, 2, SERVERS[:2]))
+    change_rules(site, "remove-server", SERVERS[1])
+    for path in site.directory.glob("data/*/rules-*0[12]"):
+        path.unlink()
+    restart_without_change_logs(site)
+
+    path = write_rules(site, 4, SERVERS[:2])
+    assert f"as they are): {SERVERS[1]}\n" in site.run("rules", "push", path, expected_exit_code=1).stderr
+    site.run("rules", "push", path, "--confirm")
+    assert get_server_addresses(site) == SERVERS[:2]
 
 
 def test_origins_are_known_in_a_first_set_that_was_pushed(create_cluster: Callable[..., LocalCluster]) -> None:

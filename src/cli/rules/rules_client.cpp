@@ -79,6 +79,10 @@ const AdminClient& RulesClient::select_node() {
   return *selected_;
 }
 
+HttpQuery RulesClient::make_push_query(const rules::Spec& spec) {
+  return spec.replaced_items.is_incomplete && has_editor() ? HttpQuery{{"incomplete", "1"}} : HttpQuery{};
+}
+
 rules::Spec RulesClient::fetch_active_spec() { return download_spec(select_node(), {}); }
 
 rules::Spec RulesClient::fetch_running_spec() {

@@ -51,6 +51,8 @@ class RulesClient {
 
   /// Returns the reply to a request that makes a version. If the node fails, repeats it once at another.
   nlohmann::json post_change(AdminRequest request);
+  /// Returns the parameters that carry what the binary form of `spec` lacks.
+  HttpQuery make_push_query(const rules::Spec& spec);
 
  private:
   std::vector<NodeConfig> nodes_;

@@ -83,12 +83,11 @@ json compare_specs(const rules::Spec& old_spec, const rules::Spec& new_spec) {
 json compare_with_active(const CommonOptions& options, const rules::Spec& spec, bool is_push) {
   RulesClient client(options);
   if (!is_push || !client.has_editor()) return compare_specs(client.fetch_active_spec(), spec);
-  const json reply = client.select_node().request_json({"POST",
-                                                        "/v1/rules/dry-run",
-                                                        {{"sessions", "0"}},
-                                                        to_string_view(rules::encode(spec)),
-                                                        "application/octet-stream",
-                                                        std::chrono::seconds(60)});
+  HttpQuery query = client.make_push_query(spec);
+  query["sessions"] = "0";
+  const json reply =
+      client.select_node().request_json({"POST", "/v1/rules/dry-run", query, to_string_view(rules::encode(spec)),
+                                         "application/octet-stream", std::chrono::seconds(60)});
   return {{"old_version", reply.at("active_version")},
           {"new_version", spec.version},
           {"changes", reply.at("changes")},

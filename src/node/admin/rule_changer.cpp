@@ -132,6 +132,7 @@ ChangeResult RuleChanger::push_first_rules(const ChangeRequest& request, const r
   }
   rules::Spec spec = rules::decode(push->encoded_spec);
   if (!push->encoded_log.empty()) rules::decode_change_log(push->encoded_log, spec);  // Restores `[edited]`.
+  spec.replaced_items.is_incomplete = push->has_unknown_origins;
   rules::require_format(spec, get_format_max(status));
   rules::require_spare_versions(spec.version, status.stored_rule_version);
   push_rule_set({{spec.version},

@@ -59,8 +59,10 @@ std::vector<rules::Server> list_restored_servers(AdminApi& api, const rules::Spe
     return std::ranges::any_of(rules::find_servers(active, server.address),
                                std::bind_front(rules::is_conflicting, std::cref(server)));
   });
+  const std::vector<replication::RuleSet> history = api.get_rule_store().list_history();
+  if (history.empty() || history.back().id.version > 1) return added_servers;
   rules::Spec unseen{.servers = added_servers};
-  for (const replication::RuleSet& entry : api.get_rule_store().list_history()) {
+  for (const replication::RuleSet& entry : history) {
     if (unseen.servers.empty()) break;
     if (const auto earlier = api.get_rule_store().find_in_history(entry.id.version)) {
       unseen.servers = rules::list_missing_servers(unseen.servers, rules::decode(*earlier->content));

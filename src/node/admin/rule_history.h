@@ -13,7 +13,8 @@ namespace seawall {
 /// HttpError 404 if there is none.
 uint64_t find_previous_policy(AdminApi& api, const rules::ChangeLog& log, rules::ServerChoice server_choice);
 
-/// Returns the servers that `proposed` adds to `active`, and that a set of this node's history already had.
+/// Returns the servers that `proposed` adds to `active`, and that a set of this node's history already had. Returns
+/// all added servers if the history does not reach back to version 1.
 std::vector<rules::Server> list_restored_servers(AdminApi& api, const rules::Spec& active, const rules::Spec& proposed);
 
 }  // namespace seawall

@@ -70,6 +70,7 @@ Operation read_push(AdminApi& /*api*/, const HttpRequest& request, json& /*reply
   const rules::Spec spec =
       rules::is_encoded(body) ? rules::decode(body) : rules::parse_rules(request.body, "request body");
   rules::Push push{rules::encode(spec), read_server_choice(request)};
+  push.has_unknown_origins = spec.replaced_items.is_incomplete || request.get_integer("incomplete", 0) != 0;
   if (rules::has_edit_records(spec)) push.encoded_log = rules::encode_change_log(rules::make_initial_log(spec), spec);
   return push;
 }
@@ -87,7 +88,7 @@ Operation read_rollback(AdminApi& api, const HttpRequest& request, json& reply) 
   const replication::RuleSet restored = load_rule_version(api, version);
   reply["restored_version"] = restored.id.version;
   push.encoded_spec = *restored.content;
-  const rules::RuleEditor editor = open_rule_editor(restored);  // It knows that an initial set has no edits.
+  const rules::RuleEditor editor = open_rule_editor(restored);  // It gives an initial set its log.
   push.encoded_log = rules::encode_change_log(editor.get_log(), editor.get_spec());
   return push;
 }
@@ -181,8 +182,8 @@ void add_rules_endpoints(AdminApi& api) {
   const auto changer = std::make_shared<RuleChanger>(api);
   const auto change_count = std::make_shared<std::atomic<size_t>>();
   for (const ChangeRoute& route :
-       std::vector<ChangeRoute>{{"/v1/rules", read_push, {"servers"}},
-                                {"/v1/rules/dry-run", read_push, {"servers"}, true},
+       std::vector<ChangeRoute>{{"/v1/rules", read_push, {"servers", "incomplete"}},
+                                {"/v1/rules/dry-run", read_push, {"servers", "incomplete"}, true},
                                 {"/v1/rules/rollback", read_rollback, {"version", "servers"}},
                                 {"/v1/rules/servers", read_server_edit},
                                 {"/v1/rules/block", read_block, {"source", "server", "for"}},

@@ -27,7 +27,7 @@ std::optional<replication::RuleSet> load_initial_rules(const std::filesystem::pa
                                   .author = replication::kInitialRulesAuthor,
                                   .push_time = std::time(nullptr),
                                   .content = std::make_shared<const Bytes>(rules::encode(spec))};
-    if (rules::has_edit_records(spec)) {
+    if (spec.version > 1 || rules::has_edit_records(spec)) {  // See RuleEditor::record_initial_file.
       rule_set.change_log =
           std::make_shared<const Bytes>(rules::encode_change_log(rules::make_initial_log(spec), spec));
     }

@@ -1,6 +1,5 @@
-// What pushes and rollbacks keep of earlier edits. EXPECT_NONFATAL_FAILURE marks a known issue of the README.
+// What pushes and rollbacks keep of earlier edits.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "rules/codec.h"
 #include "rules/formatter.h"
@@ -33,7 +32,11 @@ class EditRecordTest : public testing::Test {
     editor = RuleEditor(make_spec(1, std::move(servers)), {});
     editor.record_initial_file();
   }
+  void reopen_editor() {
+    editor = RuleEditor(editor.get_spec(), encode_change_log(editor.get_log(), editor.get_spec()));
+  }
   ChangeResult apply_operation(Operation operation) {
+    reopen_editor();
     return editor.apply_request({++last_request_id, editor.get_spec().version, "", {}, false, std::move(operation)}, 0);
   }
   void put_servers(std::vector<Server> servers) {
@@ -45,6 +48,15 @@ class EditRecordTest : public testing::Test {
   /// Returns the error of the push.
   std::string push_servers(std::vector<Server> servers) {
     return apply_operation(Push{encode(make_spec(editor.get_spec().version + 1, std::move(servers)))}).error;
+  }
+  /// Pushes the output of `rules show` with `servers`, and returns the error.
+  std::string push_copy(std::vector<Server> servers) {
+    reopen_editor();
+    Spec copy = parse_rules(format_rules(editor.get_spec()), "copy");
+    ++copy.version;
+    copy.servers = std::move(servers);
+    return apply_operation(Push{.encoded_spec = encode(copy), .has_unknown_origins = copy.replaced_items.is_incomplete})
+        .error;
   }
   /// Returns a rollback to the current version.
   Push make_rollback() const {
@@ -110,7 +122,39 @@ TEST_F(EditRecordTest, RollbackRestoresNoServerThatAnEditRemovedUnderANewName) {
   ASSERT_EQ(push_servers({make_server(1, "renamed", 1)}), "");
   remove_server("renamed");
   ASSERT_EQ(apply_operation(rollback).error, "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_servers(), IsEmpty()), "get_servers");
+  EXPECT_THAT(get_servers(), IsEmpty());
+}
+
+TEST_F(EditRecordTest, RollbackFollowsSeveralRenamesAndRestoresTheNeighbour) {
+  const Server neighbour = make_server(1, "bob", 2);
+  start_cluster({alice, neighbour});
+  const Push rollback = make_rollback();
+  ASSERT_EQ(push_servers({neighbour, make_server(1, "second", 1)}), "");
+  ASSERT_EQ(push_servers({make_server(1, "third", 1)}), "");
+  remove_server("third");
+  ASSERT_EQ(apply_operation(rollback).error, "");
+  EXPECT_THAT(get_servers(), ElementsAre(neighbour));
+}
+
+TEST_F(EditRecordTest, RollbackRestoresAnotherServerWithAFormerName) {
+  const Server renamed = make_server(1, "renamed", 1);
+  start_cluster({alice});
+  ASSERT_EQ(push_servers({renamed}), "");
+  ASSERT_EQ(push_servers({make_server(1, "alice", 2), renamed}), "");
+  const Push rollback = make_rollback();
+  ASSERT_EQ(push_servers({renamed}), "");
+  remove_server("renamed");
+  ASSERT_EQ(apply_operation(rollback).error, "");
+  EXPECT_THAT(get_servers(), ElementsAre(make_server(1, "alice", 2)));
+}
+
+TEST_F(EditRecordTest, ServerThatAPushRemovedCanReturnUnderItsFirstName) {
+  start_cluster({alice});
+  put_servers({make_server(1, "renamed", 1)});
+  ASSERT_EQ(push_servers({make_server(1, "renamed", 2)}), "");
+  ASSERT_EQ(push_servers({}), "");
+  ASSERT_EQ(push_servers({alice}), "");
+  EXPECT_THAT(get_servers(), ElementsAre(alice));
 }
 
 TEST_F(EditRecordTest, ServerThatAPushRemovedCanReturnInItsFirstForm) {
@@ -119,14 +163,21 @@ TEST_F(EditRecordTest, ServerThatAPushRemovedCanReturnInItsFirstForm) {
   ASSERT_EQ(push_servers({make_server(1, "alice", 3)}), "");
   ASSERT_EQ(push_servers({}), "");
   ASSERT_EQ(push_servers({alice}), "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_servers(), ElementsAre(alice)), "get_servers");
+  EXPECT_THAT(get_servers(), ElementsAre(alice));
 }
 
 TEST_F(EditRecordTest, UnrecordedServerSurvivesAPushOfAllServers) {
   editor = RuleEditor(make_spec(2, {alice, bob}), {});  // Release 0.1.0 added bob.
-  ASSERT_EQ(push_servers(get_servers()), "");
+  ASSERT_EQ(push_copy(get_servers()), "");
   ASSERT_EQ(push_servers({alice}), "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_servers(), ElementsAre(alice, bob)), "get_servers");
+  EXPECT_THAT(get_servers(), ElementsAre(alice, bob));
+}
+
+TEST_F(EditRecordTest, CopyThatIsPushedAgainChangesAndRemovesItsServers) {
+  editor = RuleEditor(make_spec(2, {alice, bob}), {});
+  ASSERT_EQ(push_copy(get_servers()), "");
+  ASSERT_EQ(push_copy({make_server(1, "alice", 2)}), "");
+  EXPECT_THAT(get_servers(), ElementsAre(make_server(1, "alice", 2)));
 }
 
 TEST_F(EditRecordTest, UnrecordedServerSurvivesARestore) {
@@ -134,7 +185,7 @@ TEST_F(EditRecordTest, UnrecordedServerSurvivesARestore) {
   editor = RuleEditor(parse_rules(format_rules(make_spec(2, {alice, bob})), "backup"), {});
   editor.record_initial_file();
   ASSERT_EQ(push_servers({alice}), "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_servers(), ElementsAre(alice, bob)), "get_servers");
+  EXPECT_THAT(get_servers(), ElementsAre(alice, bob));
 }
 
 }  // namespace

@@ -21,13 +21,16 @@ constexpr uint32_t kPortCount = 3;
 struct Model {
   PortsByIndex ports;
   std::set<uint32_t> edited_indexes;
+  std::set<uint32_t> removed_indexes;  ///< Of the absent servers that an edit, and not a push, removed.
   /// The states that an edit, and no later push, has replaced or removed.
   std::set<PortsByIndex::value_type> outdated_states;
 
   void apply_edit(uint32_t index, std::optional<uint32_t> port) {
     if (const auto old = ports.extract(index)) outdated_states.emplace(index, old.mapped());
     edited_indexes.erase(index);
+    removed_indexes.insert(index);
     if (!port) return;
+    removed_indexes.erase(index);
     ports[index] = *port;
     edited_indexes.insert(index);
   }
@@ -38,9 +41,10 @@ struct Model {
       if (choice == ServerChoice::kMerge) merged[index] = ports.at(index);
     }
     for (const auto& state : file) {
-      const bool is_edit_last = edited_indexes.contains(state.first) || !ports.contains(state.first);
+      const bool is_edit_last = edited_indexes.contains(state.first) || removed_indexes.contains(state.first);
       if (choice == ServerChoice::kMerge && is_edit_last && outdated_states.contains(state)) continue;
       merged[state.first] = state.second;
+      removed_indexes.erase(state.first);
     }
     for (const auto& state : ports) {
       if (merged.contains(state.first) && merged.at(state.first) == state.second) continue;
