@@ -18,5 +18,11 @@ every commit waits for every filter.
 **Test:** For a surviving holder, `CompoundFault.NoFilterIsReadyAfterAPowerLossWhileOneIsMissing`,
 `RecoveryTest.ReturningHolderDeliversItsSessionsBeforeItHasLoaded` and
 `RecoveryTest.NoNodeIsReadyBeforeTheOnlyHolderHasDeliveredItsRules`. For one damaged file, the older
-`RuleStoreTest.DamagedFileFallsBackToTheHistory`. The open parts have no test that is expected to fail: the simulator counts them
-as `limit-3-state-lost` and `exception-stopped-clock`, and fails beyond those conditions.
+`RuleStoreTest.DamagedFileFallsBackToTheHistory`. Each open part has a test that is expected to fail. The alternatives
+were examined, and none was built:
+
+| Test | Alternative | What it breaks |
+|---|---|---|
+| `KnownStateLoss.PowerLossOfTheWholeSiteLosesNoSession` | Sync two disks before a commit | A failed write must delay no session, and a slow sync exceeds the 250 ms of P1 |
+| `KnownStateLoss.NoOlderRulesRunAfterEveryCopyIsLost` | Stay `down` until the next push | A site without any file cannot tell this from its first start. Where an image names the lost version, waiting drops every session that the image restored. |
+| `KnownClockIssues.FilterWhoseClockStoppedIsNotReadyWithAnOldTable` | Make every commit wait for every filter, or ask the voters for each packet | A dead filter would stop all joins, or no filter would forward without a quorum. The resumed filter's memory and clock are those of one that never paused. |

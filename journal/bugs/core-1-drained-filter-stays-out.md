@@ -1,4 +1,4 @@
-# core-1 and core-7: a drain ended too late or too early (partly open)
+# core-1 and core-7: a drain ended too late or too early
 
 **Found by:** a model tester (core).
 
@@ -20,8 +20,12 @@ any filter for 10 s, the drain ends anyway, because the drained filter may be th
 **Cost:** Up to 16 more polls every 20 ms from each drained filter. The restart of a router that has no BFD with the voters cannot be told
 from a failed link, and ends the drain. On a site with over 16 nodes without a vote, a filter that is not being polled counts as serving every router.
 
-**Open:** A drained filter that loses every node within 250 ms stays drained, even if the other filters then fail. It has the same inputs
-when its own cable is pulled, which is a common reason for a drain.
+**Loss of every node at once:** the filter has the same inputs when its own cable is pulled, which is a common reason for a drain. Ending the
+drain is therefore wrong, and so is staying `down`. It now stays drained but signals `degraded` until it hears of a replacement, so only a
+router without a `ready` filter uses it. Once it has forwarded sessions in that state, its stop needs a new approval. The cost: if the other filters
+run but are only `degraded`, it gets a share of the traffic and drops the sessions that it has missed, as any cut-off filter does.
 
-**Test:** `tests/unit/replication/replacement_monitor_test.cpp`. Its `ReturnsAfterItLostEveryNodeAtOnceAndTheReplacementDied` is expected to fail.
+**Test:** `tests/unit/replication/replacement_monitor_test.cpp`. Its `ReturnsAfterItLostEveryNodeAtOnceAndTheReplacementDied` demanded the end of
+the drain, which `StaysDrainedWhenItsOwnLinkFails` forbids for the same inputs. It now demands that routers can use the filter, within 0.5 s
+instead of 5 s. `test_drained_filter_is_usable_while_no_other_node_answers` runs real nodes.
 `DisplacedFilterReturnsWhenTheOtherFilterLosesOneOfTwoRouters` in `health_test.cpp` covers the gate.

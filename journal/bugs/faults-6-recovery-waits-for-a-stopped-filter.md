@@ -24,3 +24,8 @@ the rest failed, the filter returned and loaded it from one of them, and was the
 
 **Test:** `WarmRecovery` in `tests/unit/simulation/warm_recovery_test.cpp`. For cold starts,
 `TwoRestartedVotersRecoverWithoutAStoppedFilter` in `tests/unit/replication/known_issues_test.cpp` is expected to fail.
+
+**Why the cold case must wait:** in the second history a tracker and a filter survive, so P1 covers the session, and no filter may be `ready`
+without it. Establishing new sessions without a `ready` filter is no alternative: routers may then use the cut-off filter, which cannot learn
+them. A note on a voter's disk that it has served that filter would separate the histories, but a voter may return with an old or empty disk,
+as it does in the test. Only the changed commit rule above remains, and P1 defines a session as established on two voters.

@@ -1,4 +1,4 @@
-# logs-1: a warm recovery waits if a voter stopped cleanly (open)
+# logs-1: a warm recovery waits if a voter stopped cleanly
 
 **Found by:** a model tester (replication), in the fix of [faults-6](faults-6-recovery-waits-for-a-stopped-filter.md).
 
@@ -9,6 +9,7 @@ release 0.1.0.
 **Cause:** `record::Leave` clears the member's `incarnation` and sets no `lost_incarnation`, so `have_voters_retained_commits` has no process to
 compare the retained memory with.
 
-**Fix:** none was tried. The replicated state would have to name the process that left.
+**Fix:** each node remembers which process a `Leave` ended, until that node's next `Join`. The replicated state is unchanged, because release
+0.1.0 must read it. An intact voter that has loaded a snapshot since the `Leave` does not know the process, and waits as before.
 
-**Test:** `KnownWarmRecoveryIssues.VoterThatStoppedCleanlyRecoversWithoutADeadFilter`, which is expected to fail.
+**Test:** `WarmRecovery.VoterThatStoppedCleanlyRecoversWithoutADeadFilter`.

@@ -33,3 +33,6 @@ reachable node the same inputs, and demand opposite results. Only the router kno
 | Wait longer after a silence | Every packet is lost for that time after a power loss, and a longer partition has the same effect as now |
 | Stay out while the trackers see inbound packets | A mirror may be before the filters, or carry traffic that is not diverted |
 | A third BFD address, whose route ranks below `usable` | This would fix it, but needs another address for each filter and a change of every router |
+
+Staying out in both histories breaks P1 in the first, where a tracker and a filter survive and every session loses every packet. The two BFD
+sessions cannot carry a third rank either: the unused combination, `ready` without `usable`, is `ready` to a router.

@@ -60,15 +60,28 @@ void DrainController::resume_if_needed() {
   if (!lock || !is_drained_ || is_forced_ || is_stopped_) return;
   bool is_needed = false;
   host_.submit_task([&](Replica& replica, Instant /*now*/) { is_needed = replica.have_replacements_failed(); }).get();
-  if (!is_needed) return;
+  if (!is_needed) return update_standby();
   spdlog::warn("ending the drain, because all other filters have failed");
   return_to_service();
+}
+
+void DrainController::update_standby() {
+  const bool was_standby = is_standby_;
+  host_.submit_task([this](Replica& replica, Instant /*now*/) { is_standby_ = replica.update_standby(); }).get();
+  if (is_standby_ == was_standby) return;
+  workers_.set_withdrawn(!is_standby_);
+  bfd_.notify_health_change();
+  if (is_standby_) {
+    spdlog::warn("no node answers, so this drained filter signals degraded, for routers that have no ready one");
+  } else {
+    spdlog::info("this drained filter signals down again");
+  }
 }
 
 void DrainController::return_to_service() {
   host_.submit_task([](Replica& replica, Instant now) { replica.cancel_drain(now); }).get();
   workers_.set_withdrawn(false);
-  is_drained_ = is_forced_ = false;
+  is_drained_ = is_forced_ = is_standby_ = false;
   if (std::exchange(withdrawal_time_, std::nullopt)) spdlog::info("returning to service");
 }
 
@@ -107,8 +120,10 @@ RequestResult DrainController::withdraw_from_routers(bool is_forced, const std::
     const replication::Routing routing = read_routing_();  // Before start_drain ends the sessions.
     has_unconfirmed_router_ = (routing.listed_routers & ~routing.usable_routers) != 0;
   }
-  // A drained voter or filter may be needed again. Without a primary to ask, the approval of a filter's drain stands.
-  const bool was_approved = is_drained_ && !node_.is_voter;
+  // A drained voter or filter may be needed again. Without a primary to ask, the approval of a filter's drain stands,
+  // unless a router has used it as a standby.
+  const bool is_used_standby = is_standby_ && plane_.count_session_packets() != drained_packet_count_;
+  const bool was_approved = is_drained_ && !node_.is_voter && !is_used_standby;
   RequestResult result = start_drain(is_forced_ || (was_approved && node_.role != Role::kFilter)).get();
   if (result.outcome == RequestOutcome::kUnavailable && (was_approved || (is_spare && is_spare()))) {
     result = start_drain(/*is_forced=*/true).get();
@@ -116,6 +131,10 @@ RequestResult DrainController::withdraw_from_routers(bool is_forced, const std::
   if (result.outcome != RequestOutcome::kSucceeded) {
     if (withdrawal_time_ && !is_drained_) return_to_service();
     return result;
+  }
+  if (std::exchange(is_standby_, false)) {
+    is_drained_ = false;
+    withdrawal_time_.reset();
   }
   // A tracker receives only copies, so its stop loses no packet.
   const bool must_be_quiet = node_.role == Role::kFilter && !is_forced_;

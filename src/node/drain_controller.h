@@ -40,7 +40,8 @@ class DrainController {
   void prepare_removal();
   /// Returns a drained node to service. Throws an Error if it is stopping.
   void resume_node();
-  /// Ends a drain that was not forced if the routers have no other filter left.
+  /// Ends a drain that was not forced if the routers have no other filter left. While that is unknown, the filter
+  /// stays drained but signals `degraded`.
   void resume_if_needed();
 
   /// Drains the node and, if that succeeds, stops the workers and leaves the membership. An earlier drain does
@@ -59,6 +60,7 @@ class DrainController {
   /// Returns false if packets of sessions still arrive after kRouterTimeout.
   bool wait_for_routers(Instant withdrawal_time, bool must_be_quiet);
   void return_to_service();
+  void update_standby();
   std::future<replication::RequestResult> finish_drain();
   std::future<replication::RequestResult> leave_membership();
 
@@ -75,6 +77,7 @@ class DrainController {
   /// A router had no BFD session at withdrawal_time_, so it cannot confirm the withdrawal.
   bool has_unconfirmed_router_ = false;
   bool is_drained_ = false;
+  bool is_standby_ = false;  ///< See Replica::update_standby.
   /// A forced drain also permits the stop that follows it.
   bool is_forced_ = false;
   /// The count of session packets at the end of the drain.

@@ -192,6 +192,8 @@ void Replica::cancel_drain(Instant now) {
 
 bool Replica::have_replacements_failed() const { return parts_->drain.have_replacements_failed(); }
 
+bool Replica::update_standby() { return parts_->drain.update_standby(); }
+
 bool Replica::is_current() const { return parts_->core.local.summary.is_current; }
 
 const Roster& Replica::get_roster() const { return parts_->core.peers.get_roster(); }

@@ -89,6 +89,27 @@ def test_drained_filter_returns_when_the_last_other_one_fails(cluster: LocalClus
         os.kill(pid, signal.SIGCONT)
 
 
+def test_drained_filter_is_usable_while_no_other_node_answers(cluster: LocalCluster, connect_router) -> None:
+    def get_status() -> dict:
+        return json.loads(cluster.send_admin_request("filter-1", "GET", "/v1/status")[1])
+
+    connect_router(cluster)
+    network = Network(cluster)
+    network.establish_session(40000)
+    cluster.run("drain", "filter-1")
+    nodes = cluster.get_nodes()
+    drained = nodes.pop("filter-1")
+    try:
+        for node in nodes.values():
+            os.kill(node["pid"], signal.SIGSTOP)
+        wait_until(lambda: get_status()["state"] != "down")
+        wait_until(lambda: get_status()["connected_router_count"] == 1)
+        assert network.is_forwarded(drained, 40000)
+    finally:
+        for node in nodes.values():
+            os.kill(node["pid"], signal.SIGCONT)
+
+
 def test_sigterm_does_not_stop_a_drained_filter_whose_replacement_has_left(cluster: LocalCluster) -> None:
     pid = cluster.get_nodes()["filter-1"]["pid"]
     cluster.run("drain", "filter-1")

@@ -35,6 +35,8 @@ class LocalState {
   bool is_lagging = false;
   /// Written by RuleRunner: an earlier process may have run this version, so a lower one does not permit readiness.
   uint64_t ready_rule_version_min = UINT64_MAX;
+  /// Written by Drain: this drained filter serves as a degraded one, because it knows of no replacement.
+  bool is_standby = false;
   bool has_worker_backlog = false;
   /// The disk has an image that this process could not read to its end.
   bool has_unread_image = false;

@@ -34,6 +34,7 @@ void Drain::start(RequestId request, bool is_forced) {
 
 void Drain::begin_draining(RequestId request) {
   local_.summary.is_draining = true;
+  local_.is_standby = false;
   if (!replacements_ && peers_.is_filter(peers_.get_local_id())) {
     replacements_.emplace(clock_, store_, peers_,
                           local_.routing.usable_routers & ~local_.routing.retired_routers.value_or(0));
@@ -45,6 +46,7 @@ void Drain::begin_draining(RequestId request) {
 
 void Drain::finish(RequestId request) {
   local_.summary.is_draining = true;
+  local_.is_standby = false;
   finishing_.push_back(request);
   finish_time_ = clock_.get_now();
   leader_time_ = clock_.get_now();
@@ -53,6 +55,7 @@ void Drain::finish(RequestId request) {
 void Drain::cancel() {
   ++cancel_count_;
   local_.summary.is_draining = false;
+  local_.is_standby = false;
   replacements_.reset();
   finish_time_ = kNever;
   // A request to leave may still be on its way, so this node returns as a new member.
@@ -63,6 +66,11 @@ void Drain::cancel() {
 }
 
 bool Drain::have_replacements_failed() const { return replacements_ && replacements_->have_failed(); }
+
+bool Drain::update_standby() {
+  local_.is_standby = replacements_ && replacements_->are_unknown() && finish_time_ == kNever;
+  return local_.is_standby;
+}
 
 void Drain::advance_drain(Instant flush_point) {
   if (!local_.summary.is_draining) return;

@@ -25,6 +25,8 @@ class Drain {
   void advance_drain(Instant flush_point);
   /// Returns true on a draining filter if a router that used it has no other filter left.
   [[nodiscard]] bool have_replacements_failed() const;
+  /// See Replica::update_standby.
+  bool update_standby();
 
  private:
   void begin_draining(RequestId request);

@@ -18,6 +18,8 @@ class ReplacementMonitor {
 
   void update_replacements();
   [[nodiscard]] bool have_failed() const;
+  /// Returns true from when all nodes have been silent for kDiscoveryTime until a replacement is heard of again.
+  [[nodiscard]] bool are_unknown() const { return are_unknown_; }
 
  private:
   void update_restarting_routers(RouterSet served_routers);
@@ -38,6 +40,7 @@ class ReplacementMonitor {
   Instant use_time_ = kNever;
   /// When there was last no evidence of a router without a filter.
   Instant replacement_time_ = kNever;
+  bool are_unknown_ = false;
 };
 
 }  // namespace seawall::replication

@@ -33,6 +33,19 @@ bool Store::has_stored(const Version& version) const {
   return entry != nullptr ? entry->version == version : has_applied(version);
 }
 
+uint64_t Store::get_last_member_incarnation(NodeId node) const {
+  const Member& member = state_.members.at(node);
+  if (member.incarnation != 0) return member.incarnation;
+  return left_incarnations_.at(node) != 0 ? left_incarnations_.at(node) : member.lost_incarnation;
+}
+
+void Store::update_left_incarnations(const Record& record) {
+  if (const auto* join = std::get_if<record::Join>(&record)) left_incarnations_.at(join->node) = 0;
+  if (const auto* leave = std::get_if<record::Leave>(&record)) {
+    left_incarnations_.at(leave->node) = state_.members.at(leave->node).incarnation;
+  }
+}
+
 std::vector<const LogEntry*> Store::list_last_inserts(const Version& after, size_t byte_count_max) const {
   std::vector<const LogEntry*> entries;
   for (size_t byte_count = 0; byte_count < byte_count_max; byte_count += entries.back()->message->size()) {
@@ -123,6 +136,7 @@ void Store::apply_batch(const Batch& batch, SharedBytes message, DirtyBits dirty
   state_.chain.extend(batch.version);
   for (const Record& record : batch.records) {
     const bool was_held = state_.count_held_ticks() > 0;
+    update_left_incarnations(record);
     state_.apply(record);
     if (std::holds_alternative<record::SetRoster>(record)) ++roster_revision_;
     if (!is_from_disk_) report_record_events(record, state_, was_held, environment_, counters_);
@@ -176,6 +190,7 @@ void Store::start_snapshot(const ReplicatedState& state, bool is_from_disk, Snap
   table_.set_clock(state.clock);
   streamed_session_count_ = 0;
   state_ = state;
+  left_incarnations_ = {};
   log_.clear_ring();
   phase_ = Phase::kLoading;
   snapshot_version_ = state.chain.tip;

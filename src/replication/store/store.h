@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -38,6 +39,9 @@ class Store {
   [[nodiscard]] bool is_intact() const { return is_intact_ && is_verified(); }
   /// Returns the earlier process of this voter whose every commit this table has applied, or 0.
   [[nodiscard]] uint64_t get_retained_incarnation() const { return retained_incarnation_; }
+  /// Returns the process of `node` that was last a member. The state does not name one that has left, so that is known
+  /// only if this process has applied its Leave since the last snapshot.
+  [[nodiscard]] uint64_t get_last_member_incarnation(NodeId node) const;
   [[nodiscard]] bool is_from_disk() const { return is_from_disk_; }
   /// During a reload, the table counts only the sessions that the snapshot has confirmed, but still serves the others.
   [[nodiscard]] SessionCounts get_session_counts() const;
@@ -104,6 +108,7 @@ class Store {
 
  private:
   void apply_batch(const Batch& batch, SharedBytes message, DirtyBits dirty_bits);
+  void update_left_incarnations(const Record& record);
   void check_clock(const Batch& batch) const;
   /// Runs `merge`, and returns true unless the table was full, which counts as divergence.
   template <typename Merge>
@@ -140,6 +145,8 @@ class Store {
   std::vector<SessionEntry> truncated_entries_;
   Version verified_version_;
   Version last_insert_;
+  /// Nonzero from a node's Leave until its next Join.
+  std::array<uint64_t, kNodeCountMax> left_incarnations_{};
   uint64_t retained_incarnation_ = 0;
   uint64_t generation_ = 0;
   uint64_t resubmission_count_ = 0;

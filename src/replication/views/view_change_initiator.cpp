@@ -102,8 +102,7 @@ bool ViewChangeInitiator::have_voters_retained_commits() const {
   return store_.is_intact() && std::ranges::all_of(peers_.get_voters(), [this](NodeId voter) {
            if (!answers_.contains(voter)) return false;
            const Summary& summary = answers_.at(voter).summary;
-           const Member& member = store_.get_state().members.at(voter);
-           const uint64_t last_incarnation = member.incarnation != 0 ? member.incarnation : member.lost_incarnation;
+           const uint64_t last_incarnation = store_.get_last_member_incarnation(voter);
            return summary.is_intact ||
                   (summary.retained_incarnation && *summary.retained_incarnation == last_incarnation);
          });

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/replication/test_cluster.h"
@@ -36,6 +35,16 @@ class ReplacementMonitorTest : public testing::Test {
     const Replica& replica = cluster.get_node(kDrainedFilter).replica;
     return cluster.run_until([&] { return replica.have_replacements_failed(); }, timeout);
   }
+  /// Waits for the state that the drained filter's BFD sessions may signal.
+  bool wait_for_health(Health expected, Duration timeout) {
+    TestNode& filter = cluster.get_node(kDrainedFilter);
+    const auto has_health = [&] {
+      filter.replica.update_standby();
+      return filter.lease.get_health(cluster.now) == expected &&
+             (expected != Health::kDegraded || filter.lease.is_accurate_after(Instant::min(), cluster.now));
+    };
+    return cluster.run_until(has_health, timeout);
+  }
 
   TestCluster cluster{3, 2};
 };
@@ -71,11 +80,25 @@ TEST_F(ReplacementMonitorTest, StaysDrainedWhenItsOwnLinkFails) {
   EXPECT_FALSE(wait_for_return(1s));
 }
 
-/// A known issue of the README.
+/// The filter cannot tell this from the failure of its own link, so it returns without ending the drain.
 TEST_F(ReplacementMonitorTest, ReturnsAfterItLostEveryNodeAtOnceAndTheReplacementDied) {
   cut_drained_filter_from({0, 1, 2, kReplacement});
   cluster.kill_node(kReplacement);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_for_return(5s)), "wait_for_return");
+  EXPECT_TRUE(wait_for_health(Health::kDegraded, 500ms));
+  EXPECT_FALSE(wait_for_health(Health::kDown, 5s));
+  cluster.cut_links.clear();
+  EXPECT_FALSE(wait_for_health(Health::kDown, 500ms));
+  EXPECT_TRUE(wait_for_return(0ms));
+}
+
+TEST_F(ReplacementMonitorTest, StandbyEndsWhenItsOwnLinkReturns) {
+  EXPECT_FALSE(wait_for_health(Health::kDegraded, 1s));
+  cut_drained_filter_from({0, 1, 2, kReplacement});
+  ASSERT_TRUE(wait_for_health(Health::kDegraded, 500ms));
+  cluster.cut_links.clear();
+  EXPECT_FALSE(wait_for_health(Health::kReady, 200ms));
+  EXPECT_TRUE(wait_for_health(Health::kDown, 0ms));
+  EXPECT_FALSE(wait_for_return(1s));
 }
 
 TEST_F(ReplacementMonitorTest, StaysDrainedDuringAShortOutageOfEveryRouter) {

@@ -1,5 +1,4 @@
 // What retained memory contributes after the loss of a quorum, on 3 voters and 4 filters.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/simulation/scenario_generator.h"
@@ -60,15 +59,14 @@ TEST(WarmRecovery, TwoRestartedVotersRecoverWithoutADeadFilter) {
   }
 }
 
-TEST(KnownWarmRecoveryIssues, VoterThatStoppedCleanlyRecoversWithoutADeadFilter) {
+TEST(WarmRecovery, VoterThatStoppedCleanlyRecoversWithoutADeadFilter) {
   const auto recovers_after = [](FaultKind backup_stop) {
     return recovers_without_filter(1, {{FaultKind::kKill, 1s, 10s, make_mask(5) | make_mask(kMissingFilter)},
                                        {backup_stop, 6s, 300ms, make_mask(1)},
                                        {FaultKind::kKill, 6100ms, 300ms, make_mask(0)}});
   };
   EXPECT_TRUE(recovers_after(FaultKind::kKill));
-  const bool has_recovered = recovers_after(FaultKind::kRollingRestart);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_recovered), "has_recovered");
+  EXPECT_TRUE(recovers_after(FaultKind::kRollingRestart));
 }
 
 TEST(WarmRecovery, RetainedMemorySuppliesWhatTheIntactVoterMissed) {

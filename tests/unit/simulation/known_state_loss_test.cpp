@@ -1,0 +1,42 @@
+// Each test shows a known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "tests/simulation/scenario_generator.h"
+#include "tests/simulation/simulation.h"
+
+namespace seawall::simulation {
+namespace {
+
+/// Voters 0 to 2, filters 3 and 4.
+constexpr NodeMask kAllNodes{0b11111};
+
+/// Returns true if `fault` causes a `finding` whose description contains `text`, with any of the first seeds.
+bool detect_finding(Fault fault, Finding finding, std::string_view text) {
+  constexpr uint64_t kSeedCount = 100;
+  for (fault.seed = 1; fault.seed <= kSeedCount; ++fault.seed) {
+    Scenario scenario = make_site(fault.seed, 3, 2);
+    scenario.faults = {fault};
+    Random random(fault.seed);
+    complete_scenario(scenario, random);
+    const Findings findings = Simulation(scenario).run_scenario().findings;
+    if (findings.contains(finding) && findings.at(finding).find(text) != std::string::npos) return true;
+  }
+  return false;
+}
+
+TEST(KnownStateLoss, PowerLossOfTheWholeSiteLosesNoSession) {
+  const bool is_lost =
+      detect_finding({FaultKind::kPowerLoss, 2s, 300ms, kAllNodes}, Finding::kLimitStateLost, "lacks session");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost), "is_lost");
+}
+
+TEST(KnownStateLoss, NoOlderRulesRunAfterEveryCopyIsLost) {
+  const Fault fault{
+      .kind = FaultKind::kPowerLoss, .start = 6s, .duration = 300ms, .nodes = kAllNodes, .disk = DiskState::kEmpty};
+  const bool runs_older_rules = detect_finding(fault, Finding::kLimitStateLost, "version");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(runs_older_rules), "runs_older_rules");
+}
+
+}  // namespace
+}  // namespace seawall::simulation
