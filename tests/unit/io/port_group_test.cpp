@@ -102,6 +102,23 @@ TEST_P(PortGroupTest, SlowPortsShareOneFlowAndReceiveEachPacketOnce) {
   EXPECT_EQ(distinct.size(), kPacketCount);
 }
 
+TEST_P(PortGroupTest, SendsAllFlowsFromItsOwnPortByDefault) {
+  constexpr uint32_t kFlowCount = 100;
+  open_group({.xdp_interface = GetParam()});
+  const Bytes payload(100);
+  std::vector<uint32_t> flow_hashes(kFlowCount);
+  for (uint32_t flow = 0; flow < kFlowCount; ++flow) flow_hashes[flow] = flow * 2654435761U;
+  // AF_XDP sends through the socket until the next hop's MAC address is known.
+  for (size_t round = 0; round < 500; ++round) {
+    ports[0]->send_flows(std::vector<ByteView>(kFlowCount, payload), flow_hashes, kOuterEndpoint);
+    const auto received = receive_datagrams(*outer_port, kFlowCount);
+    ASSERT_EQ(received.size(), kFlowCount);
+    for (const ReceivedDatagram& datagram : received) ASSERT_EQ(datagram.source, kInnerEndpoint);
+    send_numbers(0, 1);
+    ASSERT_EQ(receive_datagrams(*ports[0], 1).size(), 1);
+  }
+}
+
 TEST_P(PortGroupTest, SendsEachFlowFromOneOfManySourcePorts) {
   constexpr uint32_t kFlowCount = 500;
   open_group({.port_count = 2, .xdp_interface = GetParam(), .has_source_port_per_flow = true});
