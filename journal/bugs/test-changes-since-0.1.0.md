@@ -76,7 +76,7 @@ The restored conditions added no violation in 20,476 seeds. Five of those seeds 
 | `use_tracker_test.cpp`, now `budget_divisor_test.cpp` | The case of `degraded` filters was deleted; a joining filter may add its burst | The case is **restored,** and its bound **replaced** for the same reason. With 16 filters the burst is 1.6 s instead of 1 s. `rank_test.cpp` has the priorities. |
 | `verdict_test.cpp`, `fragment_test.cpp` | A fragment of an unknown address and an ICMP error about an open port pass within budgets | **Replaced:** [a fragment can overtake its first](admission-7-reordered-fragments.md), and [a flow without a session needs its errors](verdicts-12-path-mtu-errors.md). The budgets have tests. |
 | | Without rules, not even sessions pass | **Replaced:** [that ignored `block` rules](K1-filter-without-rules.md), and such a filter now stays `down` |
-| `challenge_answer_format_test.cpp` | Deleted with its file format | **Replaced** by `AnswerCountsAtAnotherFilterUntilItExpires`. The file of 0.1.0, which holds 4 s of answers, is ignored, as the changelog says. |
+| `challenge_answer_format_test.cpp` | Deleted with its file format | **Replaced** by `AnswerCountsAtAnotherFilterUntilItExpires` and [a test of a restart](checks-8-challenge-answers-in-a-restart.md). The file of 0.1.0, which holds 4 s of answers, is ignored, as the changelog says. |
 | `summary_cipher_test.cpp` | A datagram without a trailer is rejected | **Replaced:** only builds before 0.1.0 sent one |
 | `catch_up_test.cpp` | A crash loop no longer lets a full table expire | **Replaced:** the promises say that the table can fill, and P5 forbids the early expiry |
 | `state_test.cpp` | A hold is one tick shorter | **Replaced** for P5's upper bound. A new test states the lower bound without the constant. |
@@ -97,7 +97,6 @@ These remain **open**:
 - `needs_forced_recovery` in the simulator trusts the node's own message, so it can hide a needless wait.
 - The extra bursts of `p6-initial-burst`, `StartWithABurst`, `budget_divisor_test.cpp` and, at rates below 4 per filter, the lab. They are
   [one bug](checks-4-initial-bursts.md).
-- No test shows that a site's only filter forgets challenge answers in a restart, where the release kept them.
 - Without root, the test of the loopback token checks only that its own user gets the token.
 
 It left `server_load.cpp`, `joins.cpp`, `scenario_generator.cpp`, `campaign.cpp`, `fault_patterns.cpp`, `rank_test.cpp` and the
@@ -115,4 +114,3 @@ These remain **open**:
 - Once floods reach 90% of the site's budget, `server_load.cpp` bounds the joins at other servers only statistically. Release 0.1.0 had no such budget.
 - `joins.cpp` excuses a failed join whose mirror copy went to a stopped tracker. Whether the release did so too was not checked.
 - The seeds 306059, 303562 and 97740 in `campaign_test.cpp` probably give other scenarios since patterns were added, and so no longer show their bugs.
-- No AF_XDP test compares the source port without `has_source_port_per_flow`.

@@ -1,8 +1,10 @@
 #include <algorithm>
 #include <functional>
 
+#include "io/clock.h"
 #include "node/admin/filter_endpoints.h"
 #include "node/attacks/attack_endpoints.h"
+#include "node/soft_state/challenge_answer_file.h"
 #include "node/workers/filter_worker.h"
 #include "node/workers/packet_plane.h"
 #include "node/workers/packet_ports.h"
@@ -26,6 +28,9 @@ class FilterPlane : public PacketPlane {
     }
     state_.prefault_memory();
   }
+
+  void start() override { state_.add_hints(load_challenge_answers(context_), read_clock()); }
+  void stop() override { store_challenge_answers(context_, soft_state_.collect_challenge_answers()); }
 
   SoftStateHandler& get_soft_state_handler() override { return soft_state_; }
   void hand_over_flows() override { soft_state_.hand_over_flows(); }

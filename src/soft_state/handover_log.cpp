@@ -62,4 +62,13 @@ void HandoverLog::send_flows(const Context& context) {
   }
 }
 
+std::vector<Hint> HandoverLog::list_flows() const {
+  std::vector<Hint> flows;
+  for (const Chunk& chunk : chunks_) {
+    const Message message = decode_message(*chunk.message);
+    std::ranges::copy(std::get<HintList>(message).hints, std::back_inserter(flows));
+  }
+  return flows;
+}
+
 }  // namespace seawall::soft_state

@@ -33,6 +33,7 @@ class HandoverLog {
   /// Drops the oldest flows and, while streaming, sends each filter those that it has not been sent. A
   /// backlog takes several calls, and its newest flows go first.
   void send_flows(const Context& context);
+  std::vector<Hint> list_flows() const;
 
  private:
   struct Chunk {

@@ -10,6 +10,7 @@ import fcntl
 import itertools
 import os
 import select
+import signal
 import socket
 import struct
 import subprocess
@@ -121,3 +122,34 @@ def test_linux_clients_connect_during_a_syn_flood(
         assert get_counters()["dropped"]["challenge_answer"] >= CLIENT_COUNT
         # One address has an allowance of four. Its fifth connection passes with the lowest rank.
         assert get_counters()["forwarded"]["admitted_verified"] == min(CLIENT_COUNT, 4 * address_count)
+
+
+def test_the_only_filter_keeps_a_challenge_answer_across_its_restart(
+    create_cluster: Callable[..., LocalCluster],
+) -> None:
+    cluster = create_cluster("--filters", 1).start()
+    push_rules(cluster, RULES.replace("flows_per_second = 20", "flows_per_second = 1"))
+    client = "192.0.2.1"
+    numbers = itertools.count()
+
+    def build_segment(sequence: int, flags: int) -> bytes:
+        segment = struct.pack("!2H2I2B3H", 40000, PORT, sequence, 0, 0x50, flags, 65535, 0, 0)
+        return build_ipv4(client, SERVER, socket.IPPROTO_TCP, segment)
+
+    def send_syn_in_a_flood(router: Router) -> bytes:
+        """Returns the filter's output for the client's SYN: that SYN or a challenge."""
+        router.send(*(build_spoofed_syn(next(numbers), SERVER) for _ in range(20)), build_segment(7, 0x02))
+        while socket.inet_aton(client) not in (packet := router.socket.recv(2000)[22:])[12:20]:
+            pass
+        return packet
+
+    with Router(cluster) as router:
+        challenge = send_syn_in_a_flood(router)
+        assert challenge[16:20] == socket.inet_aton(client)
+        router.send(build_segment(int.from_bytes(challenge[28:32]), 0x04))
+        wait_until(lambda: cluster.get_nodes()["filter-1"]["counters"]["dropped"]["challenge_answer"] == 1)
+        pid = cluster.get_nodes()["filter-1"]["pid"]
+        os.kill(pid, signal.SIGINT)
+        wait_until(lambda: cluster.get_nodes().get("filter-1", {}).get("pid", pid) != pid)
+        cluster.wait_until_ready()
+        assert send_syn_in_a_flood(router) == build_segment(7, 0x02)

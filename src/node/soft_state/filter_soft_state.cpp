@@ -100,6 +100,13 @@ void FilterSoftState::hand_over_flows() {
   while (handover_ != Handover::kIdle && read_clock() < deadline) std::this_thread::sleep_for(kStreamingInterval);
 }
 
+std::vector<Hint> FilterSoftState::collect_challenge_answers() {
+  std::vector<Hint> hints = answer_log_.list_flows();
+  for (FilterSoftStateQueues& queues : queues_) queues.new_flows.pop(std::back_inserter(hints));
+  std::erase_if(hints, std::not_fn(is_challenge_answer));
+  return hints;
+}
+
 std::vector<NamedValue> FilterSoftState::get_counters() const {
   std::vector<NamedValue> values;
   values.reserve(kHintKindNames.size());

@@ -45,6 +45,8 @@ class FilterSoftState final : public SoftStateHandler {
 
   /// Called on another thread before a drain. Returns when the other filters have this one's flows, or after a timeout.
   void hand_over_flows();
+  /// Returns the answers that this filter has recently verified. The workers and the channel must have stopped.
+  std::vector<Hint> collect_challenge_answers();
   /// Callable from any thread.
   std::vector<NamedValue> get_counters() const;
 
