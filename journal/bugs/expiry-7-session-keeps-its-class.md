@@ -1,4 +1,4 @@
-# A session kept its old timeout class (open)
+# A session kept its old timeout class
 
 **Found by:** model testers (expiry, api).
 
@@ -17,11 +17,16 @@ refresh. Holding expiry during the scan would let frequent edits stop it.
 
 **Test:** `tests/system/test_timeout_classes.py`, `RefreshTest.RefreshDoesNotUndoAChangeOfClass`.
 
-**Cost:** Two scans per voter for such a push, and one change in the log per moved session. A session whose old timeout
-ends before the scan reaches it still expires.
+**Cost:** Two scans per voter for such a push, and one change in the log per moved session.
 [rejoin-4](rejoin-4-class-raised-later.md) extended the move to shorter classes.
 
-**Still open:** That window. Closing it needs the primary to hold the horizons from such an activation until a voter
-reports a complete scan, with a bound so that frequent edits cannot stop expiry. This has not been tried. With a small table the
-window is about 50 ms, and nothing outside a voter can delay only its scan. So
-`KnownRuleIssues.SessionSurvivesUntilTheScanAfterAPushReachesIt`, which is expected to fail, reads the table 1 s after a push in the scan's stead.
+**Second fix:** A session whose old timeout ended before the scan reached it still expired. The primary now keeps the horizons at their
+values from the oldest activation that its own scan has not covered. A scan covers its rule set once its submissions are decided, but only
+for the sessions from before its start, so the horizons also stay at or below that tick until the last scan. The primary already chooses
+the horizons, so no format changed. The scan needs a current table instead of a `ready` node, so that a `degraded` primary does not stop expiry.
+
+**Its cost:** After such a push, idle sessions of every class can expire up to two scans later.
+
+**Its tests:** `SessionSurvivesUntilTheScanAfterAPushReachesIt`, `SessionThatIsInsertedAfterAScanSurvivesUntilTheNext` and
+`SessionsExpireWhileTheScanIsAlwaysOnePushBehind` in `LifetimeTest`. They set the scan's progress, because nothing outside a voter can delay
+only its scan.

@@ -11,8 +11,7 @@
 after that. If that is over a timeout ago when it becomes current again, it removes the dirty entries that the cluster
 has expired, and encodes its pending submissions again. It does not while a recovery awaits a node.
 
-**Rejected:** A time for each dirty entry does not fit into a slot. So a node that had any hit within the timeout still
-reports all its dirty entries; each of those did have a packet.
+**Rejected:** A time for each dirty entry does not fit into a slot.
 
 **Test:** `ReloadTest.HitFromBeforeALongPauseRevivesNothing`.
 `ReloadTest.DivergedFilterResubmitsOnlyTheExpiredSessionThatHadAPacket` checks that a recent hit still counts.
@@ -21,5 +20,10 @@ reports all its dirty entries; each of those did have a packet.
 `table-turnover` seeds. Their entries now wait until the node is current, and its clock decides
 (`ReloadTest.UncommittedInsertOfAnOldPrimaryExpiresDuringItsAbsence`).
 
-**Still open:** `KnownIssueTest.RecentHitAtACutOffFilterRevivesNoOtherSession` shows, as an expected failure, that one
-recent hit revives another session. Without that hit the session stays expired.
+**Second fix:** One recent hit still revived every other dirty entry. A hit on a node that is no member now stores the number of the
+current period, of about 1 s, in an array beside the slots. A returning node removes an expired dirty entry whose period is a timeout old.
+No dirty bit is cleared during the network partition, and a number that has wrapped only makes a hit seem recent.
+
+**Its cost:** 3.3 bytes per `max_sessions`, committed at the first such hits, and one more cache miss for each of them. The speed was not measured.
+
+**Its tests:** `LifetimeTest.RecentHitAtACutOffFilterRevivesNoOtherSession`, and `HitAtACutOffFilterCountsForAWholeTimeout` for the other direction.

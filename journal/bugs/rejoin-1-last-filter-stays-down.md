@@ -19,10 +19,14 @@ traffic before it has caught up. The return of [a drained filter](disks-6-draine
 filter returns beside a better one, and drops its share of the newer sessions. The fix stays, because the first case is the likelier
 one and loses every packet. `DisplacedFilterTest.StaysOutWhileTheRouterUsesACutOffFilter` is expected to fail.
 
-The simulator's checker is unchanged, and reports a returning filter in 3 of 20,000 seeds on c89eec1. Seed 7618 is the case above. In 7587
-the better filters had lost their router for 160 ms, and were about to return. In 11867 all running filters were loading.
-In both of these the router had no other filter, so they are the second consequence of [limit 2](../../docs/promises.md#limits), which the
-checker does not model.
+The simulator's unchanged checker reported a returning filter in 3 of 20,000 seeds on c89eec1. Seed 7618 is the case above. In 7587
+the better filters had lost their router for 160 ms, and were about to return. In 11867 one filter was dead and the others were loading.
+Each returning filter was loading a snapshot, which ends by itself. Such a filter now waits 3 s instead of 0.5 s, unless every other
+filter answers that it is `down` (`Campaign.LoadingFilterStaysOutWhileAnotherMayBeServing`).
+
+That is a trade. If the silent filter is dead, as in 11867, the router has no filter for up to 2.5 s longer, and old sessions lose packets
+that the loading filter would have forwarded. A return after either delay is the second consequence of
+[limit 2](../../docs/promises.md#limits), which the checker does not model, so other seeds may still report one.
 
 **Why no rule of the nodes can fix it:** `ReturnsWhenTheOtherFilterDies` and `StaysOutWhileTheRouterUsesACutOffFilter` give every
 reachable node the same inputs, and demand opposite results. Only the router knows the difference.

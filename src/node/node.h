@@ -32,6 +32,9 @@ class Node final : public AdminApi {
   const storage::RuleStore& get_rule_store() const override { return host_.get_disk().get_rule_store(); }
   WorkerContext& get_context() override { return state_; }
   nlohmann::json get_status() override;
+  void set_class_move_progress(const replication::ClassMoveProgress& progress) override {
+    host_.set_class_move_progress(progress);
+  }
   bool is_stopping() const override { return is_stopping_; }
 
   DrainController& get_drain_controller() { return drain_controller_; }

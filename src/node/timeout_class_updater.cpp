@@ -24,9 +24,28 @@ void TimeoutClassUpdater::update_sessions() {
   const bool has_changed = previous && previous != rules_ && rules::may_change_timeout_classes(*previous, *rules_);
   if (has_changed) earlier_rules_.push_back({std::move(previous)});
   if (earlier_rules_.size() > kEarlierRulesCountMax) earlier_rules_.erase(earlier_rules_.begin() + 1);
-  if (earlier_rules_.empty() || (!has_changed && read_clock() < next_scan_time_)) return;
-  if (scan_table() && !has_changed) earlier_rules_.clear();
-  next_scan_time_ = read_clock() + kScanInterval;
+  if (!rules_) return;
+  const uint64_t version = rules_->get_spec().version;
+  if (earlier_rules_.empty()) return api_.set_class_move_progress({version, std::nullopt});
+  if (has_changed) {
+    scan_tick_.reset();
+    change_time_ = read_clock();
+  }
+  if (!scan_tick_ || read_clock() >= next_scan_time_) {
+    const Instant start_time = read_clock();
+    if (!is_table_current()) return;
+    // A node that is not ready may yet receive sessions that a recovery awaits.
+    const bool may_be_last =
+        start_time >= change_time_ + kScanInterval && api_.get_context().get_health(start_time) == Health::kReady;
+    const Tick start_tick = api_.get_context().get_table().get_clock().tick;
+    const ScanResult result = scan_table();
+    if (result == ScanResult::kInterrupted) return;
+    if (result == ScanResult::kMovedSessions && !wait_for_decisions(start_time)) return;
+    if (result == ScanResult::kFoundNone && may_be_last) earlier_rules_.clear();
+    scan_tick_ = start_tick;
+    next_scan_time_ = read_clock() + kScanInterval;
+  }
+  api_.set_class_move_progress({version, scan_tick_});
 }
 
 void TimeoutClassUpdater::load_earlier_rules() {
@@ -43,10 +62,10 @@ void TimeoutClassUpdater::load_earlier_rules() {
   }
 }
 
-bool TimeoutClassUpdater::scan_table() {
+TimeoutClassUpdater::ScanResult TimeoutClassUpdater::scan_table() {
   const rules::Timeouts& timeouts = rules_->get_spec().timeouts;
   WorkerContext& context = api_.get_context();
-  bool is_complete = true;
+  ScanResult result = ScanResult::kFoundNone;
   std::vector<StoredSession> sessions;
   std::vector<SessionEntry> changed_entries;
   for (size_t index = 0; index < context.get_table().get_partition_count(); ++index) {
@@ -64,11 +83,27 @@ bool TimeoutClassUpdater::scan_table() {
       }
     }
     // A table that is not current may hold sessions that have expired.
-    if (api_.is_stopping() || context.get_health(read_clock()) != Health::kReady) return false;
+    if (api_.is_stopping() || (!changed_entries.empty() && !is_table_current())) return ScanResult::kInterrupted;
     submit_entries(changed_entries);
-    is_complete &= changed_entries.empty();
+    if (!changed_entries.empty()) result = ScanResult::kMovedSessions;
   }
-  return is_complete;
+  return result;
+}
+
+bool TimeoutClassUpdater::is_table_current() {
+  bool is_current = false;
+  api_.run_on_replica([&](replication::Replica& replica, Instant) { is_current = replica.is_current(); });
+  return is_current;
+}
+
+bool TimeoutClassUpdater::wait_for_decisions(Instant start_time) {
+  for (const Instant end_time = read_clock(); !api_.is_stopping();) {
+    replication::Status status;
+    api_.run_on_replica([&](replication::Replica& replica, Instant now) { status = replica.get_status(now); });
+    if (status.adoptions_decided_before > end_time) return status.adoptions_decided_after < start_time;
+    std::this_thread::sleep_for(replication::kPollInterval);
+  }
+  return false;
 }
 
 void TimeoutClassUpdater::submit_entries(std::span<const SessionEntry> entries) {

@@ -22,16 +22,24 @@ class TimeoutClassUpdater {
     bool may_shorten = true;
   };
 
+  enum class ScanResult : uint8_t { kInterrupted, kMovedSessions, kFoundNone };
+
   /// Fills `earlier_rules_` from the node's rule history, because an earlier process may have stopped during a scan.
   void load_earlier_rules();
-  /// Submits the sessions that need a new class. Returns true if it read the whole table and found none.
-  bool scan_table();
+  /// Submits the sessions that need a new class.
+  ScanResult scan_table();
+  /// Returns true once the primary has decided all that was submitted since `start_time`, or false if some was dropped.
+  bool wait_for_decisions(Instant start_time);
+  bool is_table_current();
   void submit_entries(std::span<const SessionEntry> entries);
 
   AdminApi& api_;
   std::shared_ptr<const rules::RuleSet> rules_;
   /// The rule sets whose classes a session may still have, until a repeated scan finds none.
   std::deque<EarlierRules> earlier_rules_;
+  /// When the last complete scan since the last change of a class began.
+  std::optional<Tick> scan_tick_;
+  Instant change_time_ = Instant::min();
   Instant next_scan_time_;
 };
 

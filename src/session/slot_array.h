@@ -37,9 +37,10 @@ class SlotArray {
   SlotArray(size_t bucket_count, const HugeAllocator& allocator, HugeCommitter committer);
 
   size_t get_bucket_count() const { return buckets_.size(); }
-  size_t get_bucket_index(const Slot& slot) const {
+  size_t get_bucket_index(const Slot& slot) const { return get_slot_index(slot) / kSlotsPerBucket; }
+  size_t get_slot_index(const Slot& slot) const {
     return static_cast<size_t>(reinterpret_cast<const char*>(&slot) - reinterpret_cast<const char*>(buckets_.data())) /
-           sizeof(Bucket);
+           sizeof(Slot);
   }
   size_t get_home_index(uint64_t key_hash) const { return reduce_to_range(key_hash, buckets_.size()); }
   size_t get_next_index(size_t index) const { return index + 1 == buckets_.size() ? 0 : index + 1; }

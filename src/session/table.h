@@ -45,6 +45,9 @@ struct StoredSession {
 /// The position of an entry in one table. It does not change while the entry is live or dirty.
 using SlotIndex = uint32_t;
 
+/// Dates a hit. The number wraps, which can only make an old hit seem recent.
+using HitPeriod = uint16_t;
+
 struct SessionCounts {
   uint64_t total = 0;
   uint64_t weak = 0;  ///< ProofLevel::kWeak only.
@@ -172,9 +175,12 @@ class SessionTable {
   void mark_dirty(const SessionEntry& entry);
   /// Returns true if a look-up with ObserverMode::mark_all has had a hit since the last call.
   bool take_marked_hit();
-  /// Takes back slots from take_dirty: removes the expired entries of `timeout_classes`, and queues the other dirty
-  /// ones for take_dirty again.
-  void remove_expired_dirty(std::span<const SlotIndex> slot_indexes, std::bitset<kTimeoutClassCount> timeout_classes);
+  /// Such a hit also stores the number of the current hit period for its entry. This starts the next period.
+  void advance_hit_period();
+  /// Takes back slots from take_dirty: removes the expired entries of `timeout_classes` that had no marked hit in their
+  /// class's last `recent_period_counts` hit periods, and queues the other dirty ones for take_dirty again.
+  void remove_expired_dirty(std::span<const SlotIndex> slot_indexes, std::bitset<kTimeoutClassCount> timeout_classes,
+                            const std::array<size_t, kTimeoutClassCount>& recent_period_counts);
   /// Drops the entries in these slots that are dirty and not live.
   void drop_unreplicated(std::span<const SlotIndex> slot_indexes);
   /// Drops a partition's entries that are not live, dirty ones last, as far as its share of `session_count` live ones

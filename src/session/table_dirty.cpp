@@ -78,15 +78,20 @@ void SessionTable::encode_uncovered(std::vector<SlotIndex>& slot_indexes, int32_
 
 bool SessionTable::take_marked_hit() { return implementation_->has_marked_hit.exchange(false); }
 
+void SessionTable::advance_hit_period() { ++implementation_->hit_period; }
+
 void SessionTable::remove_expired_dirty(std::span<const SlotIndex> slot_indexes,
-                                        std::bitset<kTimeoutClassCount> timeout_classes) {
+                                        std::bitset<kTimeoutClassCount> timeout_classes,
+                                        const std::array<size_t, kTimeoutClassCount>& recent_period_counts) {
   Implementation& table = *implementation_;
   for (const SlotIndex index : slot_indexes) {
     Slot& slot = table.slots.get_slot(index);
     PackedEntry entry = table.slots.read(slot);
     if (!entry.state.has(SlotState::kDirty)) continue;
-    if (timeout_classes[entry.state.get_timeout_class()] && entry.state.is_expired(table.clock) &&
-        table.find(entry).slot == &slot) {
+    const uint8_t timeout_class = entry.state.get_timeout_class();
+    const auto hit_age = static_cast<HitPeriod>(table.hit_period - table.marked_hit_periods[index]);
+    if (timeout_classes[timeout_class] && hit_age >= recent_period_counts[timeout_class] &&
+        entry.state.is_expired(table.clock) && table.find(entry).slot == &slot) {
       entry.state.bits = slot.state &= ~SlotState::kDirty;
       table.try_reclaim(slot, entry, entry.hash_key(table.hash));
     } else {

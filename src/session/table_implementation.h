@@ -112,6 +112,9 @@ class SessionTable::Implementation {
   std::array<std::atomic<uint32_t>, 1 + kTimeoutClassCount> published_clock{};
   SlotArray slots;
   DirtyBitmap dirty_buckets;
+  /// For each slot, the period of its last marked hit. The memory is committed only by such hits.
+  HugeArray<std::atomic<HitPeriod>> marked_hit_periods;
+  std::atomic<HitPeriod> hit_period = 1;
   LowPortIndex low_ports;
 
   alignas(64) std::atomic<bool> has_marked_hit = false;

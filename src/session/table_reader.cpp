@@ -31,6 +31,15 @@ void visit_hashed_keys(const KeyedHash& table_hash, std::span<const SessionKey> 
   dirty_buckets.mark(slots.get_bucket_index(*match.slot));
 }
 
+[[gnu::noinline]] void store_hit_period(SessionTable::Implementation& table, const Slot& slot) {
+  std::atomic<HitPeriod>& stored = table.marked_hit_periods[table.slots.get_slot_index(slot)];
+  // A worker that is descheduled here must not overwrite the later period of another.
+  HitPeriod previous = stored;
+  for (HitPeriod period = table.hit_period; previous != period; period = table.hit_period) {
+    if (stored.compare_exchange_weak(previous, period)) return;
+  }
+}
+
 /// Sets every field of `session` except its key, one by one, because a temporary would stall on store forwarding.
 [[gnu::always_inline]] inline void assign_state(StoredSession& session, SlotState state, const ExpiryClock& clock) {
   const Tick horizon = clock.horizons[state.get_timeout_class()];
@@ -69,9 +78,10 @@ void SessionTable::observe_hashed(std::span<const HashedKey> keys, ObserverMode 
   BatchLookup(table.slots, table.low_ports, keys)
       .find_keys([&](size_t index, SlotArray::Match match) __attribute__((always_inline)) {
         const SlotState state = match.state;
-        if (!Implementation::is_covered(state, clock, margin_ticks) && !state.has(SlotState::kDirty)) [[unlikely]] {
+        if (!Implementation::is_covered(state, clock, margin_ticks)) [[unlikely]] {
           if (!Implementation::is_visible(state, clock)) return;
-          set_dirty_bit(table.slots, table.dirty_buckets, match);
+          if (mode.mark_all) store_hit_period(table, *match.slot);
+          if (!state.has(SlotState::kDirty)) set_dirty_bit(table.slots, table.dirty_buckets, match);
         }
         hits[index] = {state.get_proof(), state.get_timeout_class()};
       });

@@ -136,6 +136,22 @@ void Administrator::supervise_recovery() {
   });
 }
 
+void Administrator::on_step() {
+  for (const Node& node : world_.nodes) {
+    if (node.is_alive() && router_.get_signalled_health(node.get_id()) == Health::kReady) {
+      once_ready_nodes_[node.get_id()] = true;
+    }
+  }
+}
+
+bool Administrator::is_wait_permitted() const {
+  const auto is_ready = [](const Node& node) { return node.get_health() == Health::kReady; };
+  const auto is_failed_voter = [this](const Node& node) {
+    return node.is_voter() && !once_ready_nodes_[node.get_id()];
+  };
+  return std::ranges::none_of(world_.nodes, is_ready) && std::ranges::count_if(world_.nodes, is_failed_voter) >= 2;
+}
+
 bool Administrator::needs_forced_recovery() const {
   const auto asks_for_recovery = [](const Node& node) {
     return node.is_alive() && node.get_status().unready_reason.find("seawall cluster recover") != std::string::npos;
@@ -152,7 +168,7 @@ bool Administrator::needs_forced_recovery() const {
     });
   };
   return std::ranges::none_of(world_.nodes, is_obstructed) && std::ranges::any_of(world_.nodes, stays_dead) &&
-         std::ranges::any_of(world_.nodes, asks_for_recovery);
+         is_wait_permitted() && std::ranges::any_of(world_.nodes, asks_for_recovery);
 }
 
 void Administrator::continue_after(Duration delay, Continuation continuation) {

@@ -7,9 +7,14 @@
 namespace seawall::simulation {
 
 /// The process supervisor and the operator's procedures: restarts, drains, roster changes and forced recovery.
-class Administrator {
+class Administrator final : public Observer {
  public:
-  Administrator(World& world, const Router& router) : world_(world), router_(router), random_(world.split_random()) {}
+  Administrator(World& world, const Router& router) : world_(world), router_(router), random_(world.split_random()) {
+    world.add_observer(*this);
+  }
+
+  void on_step() override;
+  void on_process_stopped(const Node& node) override { once_ready_nodes_[node.get_id()] = false; }
 
   void start_cluster();
   /// Starts the absent process of `node` after `delay`, unless a later restart is scheduled.
@@ -40,9 +45,13 @@ class Administrator {
   void send_request(Node& node, Node::Request request, const std::function<void(bool has_succeeded)>& continuation);
   /// `continuation` is told whether the process that was asked has drained.
   void drain_node(Node& node, const std::function<void(bool is_drained)>& continuation);
-  /// Forces a recovery if the faults are over, a node stays dead and the status asks for it.
+  /// Forces a recovery if the faults are over, a node stays dead, the promises permit a wait and the status asks for
+  /// it. Any other wait ends as the finding no-recovery, whatever the status says.
   void supervise_recovery();
   [[nodiscard]] bool needs_forced_recovery() const;
+  /// Returns true if no node is ready, and two voters have failed together: they are dead, or have not been ready
+  /// since their start.
+  [[nodiscard]] bool is_wait_permitted() const;
   void send_roster_change(size_t id);
   Node& draw_voter();
 
@@ -52,6 +61,8 @@ class Administrator {
   size_t activity_count_ = 0;
   std::array<Duration, kNodeCapacity> restart_times_{};
   NodeMask draining_nodes_;
+  /// The nodes whose present process has signalled `ready` to the router.
+  NodeMask once_ready_nodes_;
   bool has_recovered_site_ = false;
 };
 

@@ -42,6 +42,8 @@ class AdminApi {
   virtual WorkerContext& get_context() = 0;
   /// The body of `GET /v1/status`.
   virtual nlohmann::json get_status() = 0;
+  /// See replication::Environment::get_class_move_progress.
+  virtual void set_class_move_progress(const replication::ClassMoveProgress& progress) = 0;
   /// A handler that waits or loops returns soon after this becomes true.
   virtual bool is_stopping() const = 0;
 };

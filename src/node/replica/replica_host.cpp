@@ -142,6 +142,16 @@ std::future<replication::RequestResult> ReplicaHost::submit_request(RequestStart
   return future;
 }
 
+void ReplicaHost::set_class_move_progress(const replication::ClassMoveProgress& progress) {
+  const std::scoped_lock lock(mutex_);
+  class_move_progress_ = progress;
+}
+
+replication::ClassMoveProgress ReplicaHost::get_class_move_progress() const {
+  const std::scoped_lock lock(mutex_);
+  return class_move_progress_;
+}
+
 void ReplicaHost::post_task(ReplicaTask task) {
   {
     const std::scoped_lock lock(mutex_);

@@ -41,6 +41,7 @@ class ReplicaHost final : private replication::Environment {
   /// Runs `task` on the replication thread. The future carries its exception.
   std::future<void> submit_task(ReplicaTask task);
   std::future<replication::RequestResult> submit_request(RequestStarter start);
+  void set_class_move_progress(const replication::ClassMoveProgress& progress);
   const DiskStore& get_disk() const { return disk_; }
   PeerNetwork& get_network() { return network_; }
 
@@ -69,6 +70,7 @@ class ReplicaHost final : private replication::Environment {
   void activate_rules(const RuleSet& rule_set) override;
   void release_rules(const replication::RuleSetId& id) override { rules_.release_rules(id); }
   void edit_rules(const replication::RuleEditBatch& batch) override { rules_.edit_rules(batch); }
+  replication::ClassMoveProgress get_class_move_progress() const override;
   void append_to_image(ImageId image, SharedBytes record) override { disk_.append_to_image(image, std::move(record)); }
   void commit_image(ImageId image) override { disk_.commit_image(image); }
   void close_image(ImageId image) override { disk_.close_image(image); }
@@ -103,7 +105,8 @@ class ReplicaHost final : private replication::Environment {
   WorkerPool& workers_;
   Callbacks callbacks_;
 
-  std::mutex mutex_;  ///< Guards the next two members.
+  mutable std::mutex mutex_;  ///< Guards the next three members.
+  replication::ClassMoveProgress class_move_progress_;
   std::vector<ReplicaTask> tasks_;
   bool is_stopped_ = false;
 

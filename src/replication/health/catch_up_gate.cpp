@@ -71,6 +71,16 @@ bool CatchUpGate::has_unserved_router() const {
   return used_filters.none() || (past_routers_ & live_routers & ~peers_.find_served_routers(used_filters)) != 0;
 }
 
+/// Filters that return together get time to catch up, so that the best one comes into use first. One that needs a
+/// snapshot may lack most sessions, so it gets the time to load it, unless every other filter is known to be down.
+Duration CatchUpGate::choose_return_delay() const {
+  const auto may_be_serving = [this](NodeId filter) {
+    return filter != peers_.get_local_id() && (!peers_.is_answering(filter) || is_serving_filter(filter));
+  };
+  const bool awaits_snapshot = !store_.is_verified() && std::ranges::any_of(peers_.get_filters(), may_be_serving);
+  return awaits_snapshot ? kProgressTimeout : 2 * kDiscoveryTime;
+}
+
 void CatchUpGate::update_gate() {
   const Instant now = clock_.get_now();
   for (auto& [node, targets] : targets_) {
@@ -87,7 +97,7 @@ void CatchUpGate::update_gate() {
   past_routers_ |= local_.routing.usable_routers;
   // Filters that return together get time to catch up, so that the best one comes into use first.
   const bool has_waited =
-      is_last_filter_ || (open_time_ != kNever && clock_.has_elapsed(open_time_, 2 * kDiscoveryTime));
+      is_last_filter_ || (open_time_ != kNever && clock_.has_elapsed(open_time_, choose_return_delay()));
   const bool is_behind = find_peers_ahead().any();
   is_last_filter_ = has_polled && is_behind && has_waited && has_unserved_router();
   if (has_polled && (!is_behind || is_last_filter_)) {

@@ -48,6 +48,7 @@ class CatchUpGate {
   [[nodiscard]] bool is_unused() const;
   /// Returns true if no other filter is used at all, or by one of `past_routers_` that has a session with a voter.
   [[nodiscard]] bool has_unserved_router() const;
+  [[nodiscard]] Duration choose_return_delay() const;
 
   const Clock& clock_;
   const Store& store_;

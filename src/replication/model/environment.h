@@ -49,6 +49,14 @@ struct RuleEditOutcome {
   std::vector<RequestResult> results;  ///< Of the first edits, at least one. The others come again in the next batch.
 };
 
+/// How far a voter has moved the sessions into the timeout classes of its rule sets.
+struct ClassMoveProgress {
+  /// No session still has to move because of a rule set up to this version.
+  uint64_t rule_version = 0;
+  /// If set, that is known only of the sessions that were inserted before this tick.
+  std::optional<Tick> scan_tick;
+};
+
 /// Everything that a Replica does to the outside. The node implements it with sockets and threads, the simulator with
 /// a seeded model. No method may block or call the Replica: completions are delivered by a later call.
 class Environment {
@@ -84,6 +92,8 @@ class Environment {
   /// Applies the edits to the base in order, then calls Replica::on_rules_edited. An edit that the base already
   /// contains must not be applied again. A host whose rules never change need not implement this.
   virtual void edit_rules(const RuleEditBatch& /*batch*/) { SEAWALL_ASSERT(false); }
+  /// The primary expires no session that may still move. A host that moves none need not implement this.
+  [[nodiscard]] virtual ClassMoveProgress get_class_move_progress() const { return {kUnlimited, std::nullopt}; }
 
   // ---- Disk images: only voters write them ----
   // An image is an append-only sequence of opaque records: a fuzzy snapshot mixed with the log, then only the log. Any

@@ -14,6 +14,8 @@ InsertQueue::InsertQueue(Core& core)
     : options_(core.options),
       counters_(core.counters),
       clock_(core.clock),
+      store_(core.store),
+      local_(core.local),
       peers_(core.peers),
       view_(core.view),
       submitter_(core, 2 * kPeerTimeout) {}
@@ -55,6 +57,7 @@ size_t InsertQueue::add(std::span<const SessionEntry> entries, InsertKind kind) 
 }
 
 void InsertQueue::submit_inserts() {
+  detect_clock_stop();
   if (get_entry_count() == 0) return;
   while (submitter_.take_completed()) {
   }
@@ -76,9 +79,23 @@ void InsertQueue::submit_inserts() {
   submitter_.send_submissions();
 }
 
+void InsertQueue::detect_clock_stop() {
+  constexpr auto kOutdatedTickCount = static_cast<int32_t>(kProgressTimeout / kTickDuration);
+  const Tick tick = store_.get_state().clock.tick;
+  for (; !tick_periods_.empty() && tick - tick_periods_.front().tick > kOutdatedTickCount; tick_periods_.pop_front()) {
+    const TickPeriod& period = tick_periods_.front();
+    // No tick is shorter than kTickDuration. The divisor tolerates a slow clock.
+    const Duration elapsed_min = (tick - period.tick) * kTickDuration / 2;
+    if (clock_.is_recent(period.start, elapsed_min)) outdated_until_ = clock_.get_now() + Duration(1);
+  }
+  if (!local_.summary.is_current) return;
+  if (!tick_periods_.empty() && tick < tick_periods_.back().tick) tick_periods_.clear();
+  if (tick_periods_.empty() || tick != tick_periods_.back().tick) tick_periods_.push_back({tick, clock_.get_now()});
+}
+
 void InsertQueue::drop_outdated() {
   // A flow that is still active after this is confirmed again by its tracker.
-  const Instant oldest_origin = clock_.get_now() - kProgressTimeout;
+  const Instant oldest_origin = std::max(clock_.get_now() - kProgressTimeout, outdated_until_);
   if (get_oldest_adoption_origin() < oldest_origin) dropped_until_ = oldest_origin + kPeerTimeout;
   counters_.inserts_dropped += submitter_.drop_before(oldest_origin);
   for (Lane& lane : lanes_) {

@@ -33,16 +33,29 @@ class InsertQueue {
     size_t entry_count = 0;
   };
 
+  /// Notes from the log's ticks that more time has passed than the local clock shows, because that clock stood still.
+  void detect_clock_stop();
   void drop_outdated();
 
   const ReplicaOptions& options_;
   Counters& counters_;
   Clock& clock_;
+  const Store& store_;
+  const LocalState& local_;
   const PeerTable& peers_;
   const ViewState& view_;
   Submitter submitter_;
   /// In order of priority.
   std::array<Lane, 3> lanes_;
+  /// The first instant at which this node was current in one tick.
+  struct TickPeriod {
+    Tick tick;
+    Instant start;
+  };
+  /// Of the last ticks, oldest first.
+  std::deque<TickPeriod> tick_periods_;
+  /// The flows that were added before this instant are outdated, whatever the local clock says.
+  Instant outdated_until_ = kNever;
   Instant send_time_ = kNever;
   Instant backlog_time_ = kNever;
   Instant dropped_until_ = kNever;  ///< Adopted flows that were added before this may have been dropped undecided.

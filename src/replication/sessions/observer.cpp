@@ -19,7 +19,8 @@ Observer::Observer(Core& core)
       peers_(core.peers),
       local_(core.local),
       outbox_(core.outbox),
-      submitter_(core, kMemberLease) {}
+      submitter_(core, kMemberLease),
+      hit_periods_(core.table) {}
 
 void Observer::follow_store() {
   const bool is_new_table = std::exchange(generation_, store_.get_generation()) != store_.get_generation();
@@ -39,7 +40,8 @@ void Observer::follow_store() {
 void Observer::collect_refreshes(Instant ready_since) {
   follow_store();
   const Instant progress_due = tick_time_ + kLocalTickDuration;
-  if (table_.take_marked_hit()) hit_time_max_ = std::max(hit_time_max_, clock_.get_now());
+  hit_periods_.update_periods(clock_.get_now());
+  if (hit_time_max_ == kNever && hit_periods_.has_any_hit()) hit_time_max_ = clock_.get_now();
   if (local_.get_dirty_bit_policy() == Store::DirtyBits::kClearCovered) {
     forget_outdated_hits();
     hit_time_max_ = std::max(hit_time_max_, local_.clear_dirty_until);  // A member's hits are not all marked.
@@ -65,14 +67,17 @@ void Observer::collect_refreshes(Instant ready_since) {
   }
 }
 
-/// A dirty bit has no time. But a node that returns after a whole timeout without any hit has no reason to restore a
-/// session that the cluster has expired.
+/// A returning node has no reason to restore a session that the cluster has expired, if its own last hit of that
+/// session is a whole timeout ago too.
 void Observer::forget_outdated_hits() {
   const ReplicatedState& state = store_.get_state();
   if (hit_time_max_ == kNever || clock_.get_now() < hit_time_max_ || state.awaited_nodes.any()) return;
   std::bitset<kTimeoutClassCount> timeout_classes;
+  std::array<size_t, kTimeoutClassCount> recent_period_counts{};
   for (size_t index = 0; index < kTimeoutClassCount; ++index) {
-    timeout_classes[index] = clock_.has_elapsed(hit_time_max_, state.timeouts.at(index).ticks * kLocalTickDuration);
+    const Duration timeout = state.timeouts.at(index).ticks * kLocalTickDuration;
+    timeout_classes[index] = clock_.has_elapsed(hit_time_max_, timeout);
+    recent_period_counts.at(index) = hit_periods_.count_periods_after(clock_.get_now() - timeout);
   }
   if (timeout_classes.none()) return;
   std::vector<SlotIndex> slot_indexes = submitter_.take_slot_indexes();
@@ -80,7 +85,7 @@ void Observer::forget_outdated_hits() {
   for (int pass_count = 0; pass_count < 2;) {  // The first pass may have begun earlier.
     pass_count += table_.take_dirty(kGroupSize, slot_indexes) ? 1 : 0;
   }
-  table_.remove_expired_dirty(slot_indexes, timeout_classes);
+  table_.remove_expired_dirty(slot_indexes, timeout_classes, recent_period_counts);
   collected_through_ = kNever;
   pass_start_.reset();
 }

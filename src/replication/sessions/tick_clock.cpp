@@ -6,7 +6,12 @@
 namespace seawall::replication {
 
 TickClock::TickClock(Core& core)
-    : clock_(core.clock), store_(core.store), peers_(core.peers), view_(core.view), local_(core.local) {}
+    : environment_(core.environment),
+      clock_(core.clock),
+      store_(core.store),
+      peers_(core.peers),
+      view_(core.view),
+      local_(core.local) {}
 
 void TickClock::decide(std::vector<Record>& records) {
   const ReplicatedState& state = store_.get_state();
@@ -27,8 +32,32 @@ void TickClock::decide(std::vector<Record>& records) {
   if (records.size() != record_count || !has_member || !is_complete) return;
   update_capacity(records);
   const bool restarts_hold = must_restart_hold();
-  records.emplace_back(record::AdvanceTick{state.compute_next_clock(restarts_hold), restarts_hold});
+  records.emplace_back(record::AdvanceTick{choose_next_clock(restarts_hold), restarts_hold});
   timeout_base_ = clock_.get_now();
+}
+
+void TickClock::update_unscanned_activations(uint64_t scanned_version) {
+  const ReplicatedState& state = store_.get_state();
+  std::deque<Activation>& activations = unscanned_activations_;
+  if (activations.empty() || activations.back().rule_version != state.active_rules.version) {
+    activations.push_back({state.active_rules.version, unlimited_clock_.value_or(state.clock).horizons});
+  }
+  while (!activations.empty() && activations.front().rule_version <= scanned_version) activations.pop_front();
+}
+
+ExpiryClock TickClock::choose_next_clock(bool restarts_hold) {
+  const ClassMoveProgress progress = environment_.get_class_move_progress();
+  update_unscanned_activations(progress.rule_version);
+  const ReplicatedState& state = store_.get_state();
+  const ExpiryClock held = state.compute_next_clock(/*restarts_hold=*/true);
+  ExpiryClock next = unlimited_clock_.emplace(state.compute_next_clock(restarts_hold));
+  for (size_t index = 0; index < kTimeoutClassCount; ++index) {
+    Tick& horizon = next.horizons.at(index);
+    horizon = std::min(horizon, progress.scan_tick.value_or(horizon));
+    if (!unscanned_activations_.empty()) horizon = std::min(horizon, unscanned_activations_.front().horizons.at(index));
+    horizon = std::max(horizon, held.horizons.at(index));
+  }
+  return next;
 }
 
 bool TickClock::has_progress(NodeId node) const {

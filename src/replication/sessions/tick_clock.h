@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <vector>
 
@@ -14,6 +15,9 @@ namespace seawall::replication {
 /// says. A member that stops reporting is lost. It may have been the only witness of any session's packet, so a hold
 /// stops expiry for one idle timeout. Routers use a node that is no member whenever no node of its role is ready, so
 /// each such tick restarts the hold, unless all of those nodes are trackers that are known to be stopped.
+///
+/// Invariant: a session that is live at an activation stays so until this voter has moved it to its new timeout class.
+/// A scan releases the horizons up to the next activation, so frequent changes delay expiry by no more than two scans.
 class TickClock {
  public:
   explicit TickClock(Core& core);
@@ -29,6 +33,15 @@ class TickClock {
     uint64_t flush_count = 0;
   };
 
+  struct Activation {
+    uint64_t rule_version = 0;
+    /// The horizons that the timeouts permitted then.
+    std::array<Tick, kTimeoutClassCount> horizons{};
+  };
+
+  void update_unscanned_activations(uint64_t scanned_version);
+  /// Returns the next clock, with horizons that expire no session which may still move to another class.
+  ExpiryClock choose_next_clock(bool restarts_hold);
   [[nodiscard]] Duration compute_silence_timeout() const;
   [[nodiscard]] bool is_silent(const Peer& peer) const;
   void update_member(NodeId node, std::vector<Record>& records);
@@ -39,12 +52,16 @@ class TickClock {
   [[nodiscard]] bool are_non_members_stopped() const;
   [[nodiscard]] bool must_restart_hold() const;
 
+  const Environment& environment_;
   const Clock& clock_;
   const Store& store_;
   const PeerTable& peers_;
   const ViewState& view_;
   const LocalState& local_;
   std::map<NodeId, Watch> watches_;
+  std::deque<Activation> unscanned_activations_;
+  /// The last clock that this view would have appended without those.
+  std::optional<ExpiryClock> unlimited_clock_;
   /// Members are timed from here at the earliest: the last tick, or the last time that no commit was possible.
   Instant timeout_base_ = kNever;
   Instant decision_time_ = kNever;

@@ -73,29 +73,6 @@ TEST_F(KnownIssueTest, RestartedVotersWithFullDisksRecoverWithoutTheOperator) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_recovered), "has_recovered");
 }
 
-TEST_F(KnownIssueTest, RecentHitAtACutOffFilterRevivesNoOtherSession) {
-  start_cluster(4s);
-  const auto observe_packet = [this](uint32_t remote) {
-    TestNode& filter = cluster.get_node(kFilter);
-    const SessionKey key{Address::from_ipv4(remote), Address::from_ipv4(0)};
-    SessionHit hit;
-    filter.table.observe({&key, 1}, filter.lease.get_observer_mode(cluster.now), {&hit, 1});
-    EXPECT_TRUE(hit);
-  };
-  insert_session();
-  insert_session();
-  for (const NodeId peer : {0, 1, 2, 4, 5}) cluster.cut_link(kFilter, peer);
-  cluster.run_for(2s);
-  observe_packet(2);
-  cluster.run_for(2 * expiry_bound);
-  ASSERT_FALSE(is_last_session_live());
-  observe_packet(1);
-  cluster.cut_links.clear();
-  ASSERT_TRUE(cluster.run_until([this] { return cluster.are_all_ready(); }));
-  cluster.run_for(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_last_session_live()), "is_last_session_live");
-}
-
 // With the same delays, the filter withdraws in time for a holder that was cut off but kept its BFD session.
 TEST_F(KnownIssueTest, FilterCatchesUpOrWithdrawsWhenTheOnlyHolderResumes) {
   constexpr NodeId kHolder = 5;

@@ -41,25 +41,5 @@ TEST(KnownRuleIssues, FilterWithAnEmptyDiskRunsNoOlderRulesWhileEveryHolderIsCut
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(runs_older_rules), "runs_older_rules");
 }
 
-TEST(KnownRuleIssues, SessionSurvivesUntilTheScanAfterAPushReachesIt) {
-  TestCluster cluster{3, 2};
-  cluster.start_all();
-  ASSERT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
-  const SessionKey key{Address::from_ipv4(1), Address::from_ipv4(0)};
-  const SessionTable& table = cluster.get_node(0).table;
-  const Tick active_until = table.find(key).value_or(StoredSession{}).entry.value.active_until;
-  ASSERT_TRUE(cluster.run_until([&] { return active_until - table.get_clock().horizons[0] <= 2; }, 30s));
-  const auto push_rules = [](Replica& replica, RequestId id, Instant now) {
-    replica.push_rules(id, {.version = 2, .content = std::make_shared<const Bytes>(2)}, now);
-  };
-  ASSERT_EQ(cluster.run_request(0, push_rules).outcome, RequestOutcome::kSucceeded);
-  ASSERT_TRUE(table.find(key));
-
-  // This stands for the scan of TimeoutClassUpdater, which needs 1 s to reach the session in a large table.
-  cluster.run_for(1s);
-  const bool is_found_by_scan = table.find(key).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_found_by_scan), "is_found_by_scan");
-}
-
 }  // namespace
 }  // namespace seawall::replication

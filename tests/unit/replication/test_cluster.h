@@ -39,6 +39,7 @@ class TestNode final : public Environment {
   void append_to_image(ImageId image, SharedBytes record) override;
   /// An edit is one byte, which is appended to the content unless that already has it.
   void edit_rules(const RuleEditBatch& batch) override;
+  [[nodiscard]] ClassMoveProgress get_class_move_progress() const override { return class_move_progress; }
   void commit_image(ImageId image) override { committed_image_ = image; }
   void close_image(ImageId /*image*/) override {}
   [[nodiscard]] size_t get_disk_queued_bytes() const override { return disk_queued_bytes; }
@@ -63,6 +64,7 @@ class TestNode final : public Environment {
  public:
   Lease lease;
   RuleSet running_rules;
+  ClassMoveProgress class_move_progress{kUnlimited};
   size_t disk_queued_bytes = 0;
   std::vector<std::string> disk_problems;
   std::vector<std::string> unready_reports;

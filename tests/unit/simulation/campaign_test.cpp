@@ -19,6 +19,13 @@ std::string record_trace(uint64_t seed) {
   return trace;
 }
 
+/// `fault` is one that the seed's bug needs. It shows that a change of the generator has not replaced the scenario.
+void expect_no_violation(const Scenario& scenario, const std::string& fault) {
+  const std::string description = format_scenario(scenario);
+  ASSERT_NE(description.find(fault), std::string::npos) << description;
+  EXPECT_FALSE(has_violation(Simulation(scenario).run_scenario().findings)) << description;
+}
+
 TEST(Campaign, ThousandSeedsHaveNoViolation) {
   const CampaignResult result = run_campaign(
       {.first_seed = 1, .seed_count = 1000, .thread_count = std::max(1U, std::thread::hardware_concurrency())});
@@ -49,6 +56,17 @@ TEST(Campaign, RefreshIsNoDuplicateOfAnEarlierTick) {
 TEST(Campaign, FilterThatHasLeftHoldsExpiryWhenRoutersMayUseIt) {
   const CampaignResult result = run_campaign({.first_seed = 303'562, .seed_count = 1, .thread_count = 1});
   EXPECT_EQ(result.violating_run_count, 0) << format_campaign(result);
+}
+
+TEST(Campaign, LoadingFilterStaysOutWhileAnotherMayBeServing) {
+  expect_no_violation(generate_scenario(7587), "cut-router {3,4,5} start=3875 duration=160");
+  expect_no_violation(generate_scenario(7618), "stall-links {0,4,5,6} start=13586 duration=584");
+  expect_no_violation(generate_scenario(11'867), "pause {3,4,5,6} start=11917 duration=2794");
+}
+
+TEST(Campaign, InsertFromBeforeAClockStopRevivesNoSession) {
+  expect_no_violation(generate_scenario(10'165), "pause-with-clock {2} start=4829 duration=12944");
+  expect_no_violation(generate_scenario(101'764), "pause-with-clock {0} start=4065 duration=11425");
 }
 
 TEST(Campaign, SeedsReplayMessageForMessage) {
