@@ -92,9 +92,11 @@ Another model reviewer read the replacements in this file and in [the other](wea
 made stricter: a filter's withdrawal needs statuses that show its lag, the lab's renumbered push needs a failover, a resubmission excuses a
 simulated revival for 3 s only, a one-worker budget has the tolerance of 64, and the skip in `test_filter.py` is gone.
 
+`needs_forced_recovery` in the simulator trusted the node's own message, so it could hide a needless wait. It now also needs the simulation's
+own record that two voters have failed together and no node is `ready`.
+
 These remain **open**:
 
-- `needs_forced_recovery` in the simulator trusts the node's own message, so it can hide a needless wait.
 - The extra bursts of `p6-initial-burst`, `StartWithABurst`, `budget_divisor_test.cpp` and, at rates below 4 per filter, the lab. They are
   [one bug](checks-4-initial-bursts.md).
 - Without root, the test of the loopback token checks only that its own user gets the token.
