@@ -5,9 +5,9 @@ The testers wrote 258 cases against release 0.1.0. Each ran at least once on com
 | Result | Cases |
 |---|---|
 | Passed unchanged in the first run | 197 |
-| Passed in a rerun or in an adapted copy | 39 |
+| Passed in a rerun or in an adapted copy | 44 |
 | Failed | 10 |
-| No valid run | 12 |
+| No valid run | 7 |
 
 About eight cases shared four cores in the first run. That was too many, because a case needs about half a core or more.
 A "rerun" shared the cores with up to four other cases; only runs marked "alone" had them all. Races that passed ran once.
@@ -16,9 +16,9 @@ A "rerun" shared the cores with up to four other cases; only runs marked "alone"
 
 | Cases | Runs | Reason |
 |---|---|---|
-| `K3/filters-cut-off` | failed, rerun failed, rerun failed, rerun failed | Four runs each had 10 to 14 sessions that the `degraded` filters dropped during the partition, and for about 0.13 s after it. That is about 120 ms of joins, so they were probably established before the primary noticed the cut. Limit 2 allows the loss during the partition; the script allows none. |
+| `K3/filters-cut-off` | failed, rerun failed, rerun failed, rerun failed, alone failed | Four runs each had 10 to 14 sessions that the `degraded` filters dropped during the partition, and for about 0.13 s after it. That is about 120 ms of joins, so they were probably established before the primary noticed the cut. Limit 2 allows the loss during the partition; the script allows none. |
 | `disks-7/filter-only-routers` | failed | An [open bug](bugs/disks-7-tracker-without-a-router.md), listed in the README. |
-| `K7/joins-during-failover` | failed, rerun failed, alone passed | Cause unknown. In the first run, of 4,390 joins one got no session after the primary was killed, and one took 2.2 s after it was paused. In the second, 16 took up to 2.1 s after a backup was paused. Both shared their cores. |
+| `K7/joins-during-failover` | failed, rerun failed, alone passed, alone passed | Cause unknown. In the first run, of 4,390 joins one got no session after the primary was killed, and one took 2.2 s after it was paused. In the second, 16 took up to 2.1 s after a backup was paused. Both shared their cores. It counts as failed because a race is not ruled out. |
 | `K25/carpet-syn`, `K25/carpet-udp-large`, `K25/repeating-flows` | failed | The flood passes in full, and the script expects at most half. The carpet floods are within the default site budget. The copies in `scenarios/regressions` raise those floods above the budget; that of `repeating-flows` omits this check. |
 | `K38/retrying-flood-join-rate` | failed | The script expects at most 55% of joins, as the admission of 0.1.0 allowed. The lab reports 100%, which no independent count confirmed here. |
 | `random/single-faults` | failed | The checker has the rule model of 0.1.0, and the listed rule violations that were read are pushes and rollbacks that keep edits. It was not adapted. It found no lost session packet. |
@@ -31,20 +31,18 @@ These runs say nothing about their bugs.
 
 | Cases | Runs | Reason |
 |---|---|---|
-| `expiry-1/filter-after-turnover`, `expiry-1/warm-filter-after-turnover` | invalid, adapted invalid | The control never lists all 37,500 mirrored sessions at once within their timeout of 3 s. A slow harness and lost handshakes were not told apart. |
-| `replication-2/interrupted-snapshot-voter`, `replication-2/interrupted-snapshot-filter` | invalid | On shared cores, the control logged no snapshot in 30 s (voter), or an import request failed (filter). Not repeated. |
+| `replication-2/interrupted-snapshot-voter`, `replication-2/interrupted-snapshot-filter` | invalid, alone invalid | On shared cores, the control logged no snapshot in 30 s (voter), or an import request failed (filter). |
 | `review-3/long-absence` | invalid | The control exceeded the limit of 600 s on shared cores. Not repeated. |
 | `disks-2/concurrent-snapshots-one-tracker`, `disks-2/concurrent-snapshots` | invalid | 19 nodes were not `ready` within 60 s of their first start on shared cores. Not repeated. |
 | `operator-7/reused-id-voter` | invalid, rerun invalid | The control needs `tracker-4` to win an election, and it won none of 20. The voter with the lowest id asks first, which is the likely reason. Not adapted. |
-| `K20/retrying-flood`, `K20/slow-retry`, `K24/weak-quota-exhaustion` | invalid | The harness did not reach its load on shared cores. |
-| `api-10/refused-but-active` | invalid, alone invalid | The harness did not reach its load on shared cores. |
+| `api-10/refused-but-active` | invalid, alone invalid | The script needs 44 pushes per second. It reached 21, and 27 alone; the cause was not examined. |
 
 ## Passed later
 
 | Cases | Runs | Reason |
 |---|---|---|
 | `replication-1/turnover-voter`, `replication-1/turnover-warm-filter`, `replication-4/slow-lookups`, `held/one-tracker-restarts`, `held/stale-memory` | invalid, rerun passed | On saturated cores an import or the setup timed out, or no idle probe counted. |
-| `expiry-1/tracker-after-turnover` | invalid, adapted invalid, adapted and alone passed | The control never lists all 37,500 mirrored sessions at once within their timeout of 3 s. A slow harness and lost handshakes were not told apart. |
+| `expiry-1/tracker-after-turnover`, `expiry-1/filter-after-turnover`, `expiry-1/warm-filter-after-turnover` | invalid, adapted invalid, adapted and alone passed | On shared cores the control never listed all 37,500 mirrored sessions within their timeout of 3 s. The copy adds `--confirm`. |
 | `record-2/reload-slows-filter` | invalid, rerun passed | On saturated cores the first start was not `ready` in time. The nodes' logs were not kept. |
 | `expiry-15/long-absence` | invalid, adapted passed | The setup timed out on saturated cores. The copy also adds `--confirm`. |
 | `operator-1/capacity-restart` | invalid, adapted passed | The control raised `max_sessions` and lowered it again, which now needs a restore. In the copy, the control keeps the value. |
@@ -55,7 +53,7 @@ These runs say nothing about their bugs.
 | `api-2/rollback-target` | invalid, adapted passed | `rollback` now undoes a push. The copy adds its servers by pushes; the restarted node refuses, which the script accepts. |
 | `api-3/edits-blocked`, `record-6/edits-blocked`, `record-10/stale-refusal` | invalid, adapted passed | `rollback` now undoes a push. The copy names a version and replaces the servers. |
 | `verdicts-4/session-cap` | invalid, adapted failed, adapted passed | Needs `--confirm`. On saturated cores 18,796 packets passed, with a limit of 14,010. On less busy ones 15,362 did, but the sender was slower, so the limit was 18,608. Not run alone. |
-| `K23/bulk` | invalid, alone passed | The harness did not reach its load on shared cores. |
+| `K20/retrying-flood`, `K20/slow-retry`, `K23/bulk`, `K24/weak-quota-exhaustion` | invalid, alone passed | The harness did not reach its load on shared cores. |
 | `held/tracker-disks`, `held/asymmetric-partitions`, `held/table-full` | failed, rerun passed | On saturated cores an import or the setup timed out, or no idle probe counted. |
 | `held/rule-races` | failed, rerun passed | On saturated cores the recorder's socket overflowed, and it counted 504 session packets as dropped. |
 | `held/expiry-cut-off` | failed, rerun passed | On saturated cores the first start was not `ready` in time. The nodes' logs were not kept. |
