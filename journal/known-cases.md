@@ -16,7 +16,7 @@ A "rerun" shared the cores with up to four other cases; only runs marked "alone"
 
 | Cases | Runs | Reason |
 |---|---|---|
-| `K3/filters-cut-off` | failed, rerun failed, rerun failed, rerun failed, alone failed | Four runs each had 10 to 14 sessions that the `degraded` filters dropped during the partition, and for about 0.13 s after it. That is about 120 ms of joins, so they were probably established before the primary noticed the cut. Limit 2 allows the loss during the partition; the script allows none. |
+| `K3/filters-cut-off` | failed, rerun failed, rerun failed, rerun failed, alone failed | Five runs each had 10 to 14 sessions that the `degraded` filters dropped during the partition, and for about 0.13 s after it. That is about 120 ms of joins, so they were probably established before the primary noticed the cut. Limit 2 allows the loss during the partition; the script allows none. |
 | `disks-7/filter-only-routers` | failed | An [open bug](bugs/disks-7-tracker-without-a-router.md), listed in the README. |
 | `K7/joins-during-failover` | failed, rerun failed, alone passed, alone passed | Cause unknown. In the first run, of 4,390 joins one got no session after the primary was killed, and one took 2.2 s after it was paused. In the second, 16 took up to 2.1 s after a backup was paused. Both shared their cores. It counts as failed because a race is not ruled out. |
 | `K25/carpet-syn`, `K25/carpet-udp-large`, `K25/repeating-flows` | failed | The flood passes in full, and the script expects at most half. The carpet floods are within the default site budget. The copies in `scenarios/regressions` raise those floods above the budget; that of `repeating-flows` omits this check. |
@@ -31,7 +31,7 @@ These runs say nothing about their bugs.
 
 | Cases | Runs | Reason |
 |---|---|---|
-| `replication-2/interrupted-snapshot-voter`, `replication-2/interrupted-snapshot-filter` | invalid, alone invalid | On shared cores, the control logged no snapshot in 30 s (voter), or an import request failed (filter). |
+| `replication-2/interrupted-snapshot-voter`, `replication-2/interrupted-snapshot-filter` | invalid, alone invalid | In the control, the returning node logs no `snapshot_started` within 30 s, also alone. The cause is unknown. |
 | `review-3/long-absence` | invalid | The control exceeded the limit of 600 s on shared cores. Not repeated. |
 | `disks-2/concurrent-snapshots-one-tracker`, `disks-2/concurrent-snapshots` | invalid | 19 nodes were not `ready` within 60 s of their first start on shared cores. Not repeated. |
 | `operator-7/reused-id-voter` | invalid, rerun invalid | The control needs `tracker-4` to win an election, and it won none of 20. The voter with the lowest id asks first, which is the likely reason. Not adapted. |
