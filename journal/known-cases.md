@@ -31,7 +31,7 @@ These runs say nothing about their bugs.
 
 | Cases | Runs | Reason |
 |---|---|---|
-| `replication-2/interrupted-snapshot-voter`, `replication-2/interrupted-snapshot-filter` | invalid, alone invalid | In the control, the returning node logs no `snapshot_started` within 30 s, also alone. The cause is unknown. |
+| `replication-2/interrupted-snapshot-voter`, `replication-2/interrupted-snapshot-filter` | invalid, alone invalid | In the control, the returning node logs no `snapshot_started` within 30 s, also alone. The filter was `ready` after 0.5 s without a snapshot, so the script no longer reaches its trigger. The log of the voter was not read. |
 | `review-3/long-absence` | invalid | The control exceeded the limit of 600 s on shared cores. Not repeated. |
 | `disks-2/concurrent-snapshots-one-tracker`, `disks-2/concurrent-snapshots` | invalid | 19 nodes were not `ready` within 60 s of their first start on shared cores. Not repeated. |
 | `operator-7/reused-id-voter` | invalid, rerun invalid | The control needs `tracker-4` to win an election, and it won none of 20. The voter with the lowest id asks first, which is the likely reason. Not adapted. |
