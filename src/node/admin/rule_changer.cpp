@@ -30,6 +30,14 @@ uint32_t get_format_max(const replication::Status& status) {
   return status.cluster_wire_version == replication::kFirstWireFormatVersion ? 1 : rules::kRuleFormatVersion;
 }
 
+/// A restarted node has its set on disk before it runs it. An accepted set is lost only if every node reports no copy.
+bool may_cluster_have_rules(const replication::Status& status) {
+  return !status.primary || std::ranges::any_of(status.nodes, [&](const replication::PeerStatus& node) {
+    return node.stored_rule_version != 0 || node.running_rule_version != 0 ||
+           (status.stored_rule_version != 0 && !node.is_reachable);
+  });
+}
+
 /// An edit of one server, a block of one address and a server's mode name exactly what they affect.
 bool needs_session_check(const rules::Operation& operation) {
   if (const auto* edit = std::get_if<rules::ServerEdit>(&operation)) {
@@ -126,10 +134,7 @@ void RuleChanger::refuse_hazards(const ChangeRequest& request) {
 ChangeResult RuleChanger::push_first_rules(const ChangeRequest& request, const replication::Status& status,
                                            HttpResponse& response) {
   const auto* push = std::get_if<rules::Push>(&request.operation);
-  const auto runs_rules = [](const auto& peer) { return peer.running_rule_version != 0; };
-  if (push == nullptr || !status.primary || std::ranges::any_of(status.nodes, runs_rules)) {
-    throw_missing_rules();
-  }
+  if (push == nullptr || may_cluster_have_rules(status)) throw_missing_rules();
   rules::Spec spec = rules::decode(push->encoded_spec);
   if (!push->encoded_log.empty()) rules::decode_change_log(push->encoded_log, spec);  // Restores `[edited]`.
   spec.replaced_items.is_incomplete = push->has_unknown_origins;

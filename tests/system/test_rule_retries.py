@@ -1,0 +1,34 @@
+"""Rule changes that a client repeats until it gets an answer."""
+
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+from local_cluster import LocalCluster
+from test_rules import get_server_addresses
+
+
+def test_a_push_during_a_site_restart_keeps_the_inventory(create_cluster: Callable[..., LocalCluster]) -> None:
+    server_count = 45_000  # The nodes elect a primary before they have compiled this many.
+    cluster = create_cluster("--filters", 1)
+    rules_path, inventory_path = cluster.directory / "pushed.toml", cluster.directory / "inventory.csv"
+    policy = 'protected = [{ prefix = "10.0.0.0/16" }]\n'
+    (cluster.directory / "rules.toml").write_text(f"version = 1\n{policy}")
+    rows = (f"10.0.{index >> 8}.{index & 255},udp/{1000 + index}\n" for index in range(server_count))
+    inventory_path.write_text("address,services\n" + "".join(rows))
+    cluster.start().run("rules", "import", inventory_path)
+
+    def push_until_accepted() -> None:
+        deadline = time.monotonic() + 60
+        while (result := cluster.run("rules", "push", rules_path, expected_exit_code=None)).returncode != 0:
+            assert time.monotonic() < deadline, result.stderr
+
+    for version in (100, 200, 300):
+        rules_path.write_text(f"version = {version}\n{policy}")
+        cluster.stop()
+        cluster.start_supervisor()
+        with ThreadPoolExecutor() as executor:
+            for future in [executor.submit(push_until_accepted) for _ in range(3)]:
+                future.result()
+        cluster.wait_until_ready()
+        assert len(get_server_addresses(cluster)) == server_count
