@@ -7,8 +7,16 @@ from pathlib import Path
 import pytest
 from linked_cluster import open_socket
 from local_cluster import PROTECTED_PREFIXES, wait_until
-from routed_site import CLIENT_ADDRESSES, ROUTER_FILES, TCP_SERVER, TUNNEL_ADDRESSES, UDP_SERVER, RoutedSite
-from test_router_access import bind_socket, create_node, open_tunnel_endpoint, receive_until
+from routed_site import (
+    CLIENT_ADDRESSES,
+    IPV6_SERVER,
+    ROUTER_FILES,
+    TCP_SERVER,
+    TUNNEL_ADDRESSES,
+    UDP_SERVER,
+    RoutedSite,
+)
+from test_router_access import bind_socket, create_node, list_diverted_servers, open_tunnel_endpoint, receive_until
 
 TIMEOUT_SECONDS = 10
 TRACKER_ADDRESS = "192.0.2.11"
@@ -138,3 +146,41 @@ def test_an_icmp_error_for_a_filtered_packet_has_a_public_source(site: RoutedSit
     bind_socket(site.internet, CLIENT_ADDRESSES[0]).sendto(bytes(1450), (UDP_SERVER, 7001))
     message, source = receiver.recvfrom(2000)
     assert (source[0], message[20], message[21]) == ("203.0.113.1", 3, 4)  # Fragmentation Needed.
+
+
+@pytest.mark.parametrize("verbs", [("restore",), ("create", "divert", "restore")], ids="+".join)
+@pytest.mark.parametrize(("name", "value"), [("rule_priority", "900"), ("routing_table", "200")])
+def test_restore_ends_a_diversion_from_before_an_edit(
+    site: RoutedSite, name: str, value: str, verbs: tuple[str, ...]
+) -> None:
+    for verb in ("create", "divert"):
+        site.router.run_command(ROUTER_FILES / "tunnels", verb)
+    for verb in verbs:
+        site.router.run_command("bash", write_edited_script(site, **{name: value}), verb)
+    assert list_diverted_servers(site) == []
+
+
+@pytest.mark.parametrize(
+    ("name", "value"), [("rule_priority", "900"), ("rule_priority", "1001"), ("routing_table", "200")]
+)
+def test_divert_replaces_the_rules_from_before_an_edit(site: RoutedSite, name: str, value: str) -> None:
+    edited_script = write_edited_script(site, protected_prefixes=f"({UDP_SERVER}/32)", **{name: value})
+    for script in (ROUTER_FILES / "tunnels", edited_script):
+        for verb in ("create", "divert"):
+            site.router.run_command("bash", script, verb)
+    assert list_diverted_servers(site) == [UDP_SERVER]
+
+
+def test_a_client_gets_a_session_beside_an_empty_ingress_qdisc(site: RoutedSite) -> None:
+    site.router.run_script("tc qdisc add dev servers ingress")
+    site.deploy_seawall("enforce")
+    assert_client_gets_session(site)
+
+
+@pytest.mark.parametrize("servers", [[UDP_SERVER], [UDP_SERVER, IPV6_SERVER]], ids=["ipv4", "both"])
+def test_create_works_where_new_devices_have_no_ipv6(site: RoutedSite, servers: list[str]) -> None:
+    site.router.run_script("sysctl -q net.ipv6.conf.default.disable_ipv6=1")
+    for verb in ("create", "divert"):
+        site.router.run_command("bash", write_edited_script(site, protected_prefixes=f"({' '.join(servers)})"), verb)
+    assert list_diverted_servers(site) == servers
+    assert "trackers" in site.router.run_command("tc", "filter", "show", "dev", "servers", "egress")
