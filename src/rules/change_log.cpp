@@ -33,6 +33,9 @@ static void visit_fields(auto& codec, Is<ChangeLog> auto& log) {
 
 namespace {
 
+/// Dropping a sixteenth at once keeps an edit of many servers linear.
+constexpr size_t kEvictedHashCount = ChangeLog::kReplacedHashCountMax / 16;
+
 uint64_t hash_fields(const auto&... values) {
   const Bytes encoded = encode_fields(values...);
   return XXH3_64bits(encoded.data(), encoded.size());
@@ -72,6 +75,7 @@ ChangeLog decode_with_bitmap(ByteView encoded, uint64_t version, Bytes& origin_b
   log.has_unknown_origins = !log.has_policy_record();
   if (!decoder.is_at_end()) decoder(log.has_unknown_origins);
   if (!decoder.is_at_end()) decoder(log.was_copy_pushed, log.renames);
+  if (!decoder.is_at_end()) decoder(log.added_hash_count);
   decoder.require_end();
   return log;
 }
@@ -96,6 +100,11 @@ bool ChangeLog::may_have_change_after(uint64_t version, ChangeKind kind) const {
   return complete_after_version > version || std::ranges::any_of(records, is_later);
 }
 
+bool ChangeLog::has_all_removals_after(uint64_t version, const ChangeLog& earlier) const {
+  const bool began_earlier = complete_after_version <= version || (!records.empty() && records[0].version <= version);
+  return began_earlier && added_hash_count - earlier.added_hash_count <= kReplacedHashCountMax - kEvictedHashCount;
+}
+
 void ChangeLog::start_policy(uint64_t version) {
   if (!has_policy_record()) {
     records.insert(records.begin(), {.version = policy_version, .request_id = INT64_MAX});
@@ -118,8 +127,9 @@ uint64_t ChangeLog::find_rollback_version_min(bool includes_servers) const {
 void ChangeLog::add_replaced_item(uint64_t hash, Origin origin) {
   const size_t size_max = kReplacedHashCountMax * sizeof(hash);
   Bytes& hashes = origin.is_edit ? replaced_edit_items : replaced_file_items;
-  // Dropping a sixteenth at once keeps an edit of many servers linear.
-  if (hashes.size() >= size_max) hashes.erase(hashes.begin(), hashes.begin() + static_cast<ptrdiff_t>(size_max / 16));
+  if (hashes.size() >= size_max)
+    hashes.erase(hashes.begin(), hashes.begin() + static_cast<ptrdiff_t>(kEvictedHashCount * sizeof(hash)));
+  ++added_hash_count;
   ByteWriter(hashes).write(hash);
 }
 
@@ -207,7 +217,8 @@ ChangeLog make_initial_log(const Spec& file) {
 Bytes encode_change_log(const ChangeLog& log, const Spec& spec) {
   Bytes bitmap(get_bitmap_size(spec));
   visit_origins(spec, [&](size_t index, Origin origin) { bitmap[index / 8] |= (origin.is_edit ? 1 : 0) << index % 8; });
-  return encode_fields(kChangeLogFormatVersion, log, bitmap, log.has_unknown_origins, log.was_copy_pushed, log.renames);
+  return encode_fields(kChangeLogFormatVersion, log, bitmap, log.has_unknown_origins, log.was_copy_pushed, log.renames,
+                       log.added_hash_count);
 }
 
 ChangeLog decode_change_log(ByteView encoded, uint64_t version) {

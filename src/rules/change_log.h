@@ -59,6 +59,7 @@ struct ChangeLog {
   /// The origins are unknown although there were pushes, because each of those files was a copy of such a set.
   bool was_copy_pushed = false;
   std::vector<ServerRename> renames;  ///< The last kReplacedItemCountMax, oldest first.
+  uint64_t added_hash_count = 0;      ///< Of both lists, including the hashes that they no longer have.
 
   void add_record(ChangeRecord record);
   void add_replaced_item(uint64_t hash, Origin origin);
@@ -72,6 +73,8 @@ struct ChangeLog {
   /// Returns whether edits may have changed or removed a file's servers without a record.
   bool may_lack_edits() const { return policy_version > 1 && has_unknown_origins; }
   bool may_have_change_after(uint64_t version, ChangeKind kind) const;
+  /// Returns whether the lists still have every removal since `version`, whose log was `earlier`.
+  bool has_all_removals_after(uint64_t version, const ChangeLog& earlier) const;
   /// Sets policy_version, and keeps a record of the previous one.
   void start_policy(uint64_t version);
   /// Returns the lowest version that certainly has the policy and the edits that policy_version replaced, and with

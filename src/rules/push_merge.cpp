@@ -44,7 +44,7 @@ class ItemCounter {
 struct MergeContext {
   std::vector<uint64_t> replaced_hashes;
   bool is_rollback = false;
-  bool may_have_later_edits = false;  ///< Of this kind of item, after the version that a rollback restores.
+  bool may_have_later_edits = false;  ///< Without hashes, of this kind of item, after the restored version.
 };
 
 /// Replaces `items`, which are the file's, by the merged ones. The file's order stays, and kept items follow.
@@ -67,11 +67,17 @@ void merge_items(const std::vector<Item>& current, const MergeContext& context, 
     const bool is_current = conflicts.size() == 1 && current[conflicts[0]] == item;
     const auto edited_count =
         std::ranges::count_if(conflicts, [&](size_t index) { return current[index].origin.is_edit; });
-    const bool is_removed_by_edit =
-        conflicts.empty() && std::ranges::binary_search(context.replaced_hashes, hash_identity(item));
+    const auto is_recorded = [&](const Item& other) {
+      return std::ranges::binary_search(context.replaced_hashes, hash_identity(other));
+    };
+    // A rollback removes an unrelated server to which a push has given the ports of a removed one.
+    const bool is_absent = std::ranges::all_of(conflicts, [&](size_t index) {
+      return context.is_rollback && !current[index].origin.is_edit && !is_recorded(current[index]);
+    });
+    const bool is_removed_by_edit = is_absent && is_recorded(item);
     if ((context.is_rollback && is_removed_by_edit) || (item.origin.is_edit && edited_count == std::ssize(conflicts) &&
                                                         (edited_count > 0 || context.may_have_later_edits))) {
-      if (conflicts.empty()) omitted.add_item(item);
+      if (is_absent) omitted.add_item(item);
       continue;
     }
     const bool is_edit_last = conflicts.empty() ? is_removed_by_edit : edited_count == std::ssize(conflicts);
@@ -162,8 +168,10 @@ void add_unrecorded_edit_hazard(std::string_view verb, std::span<const Server> s
 Spec merge_push(const Spec& current, const ChangeLog& log, Spec file, const Push& push,
                 std::vector<std::string>& notes) {
   const uint64_t file_version = decode_header(push.encoded_spec).version;
+  const bool may_lack_removals =
+      push.is_rollback && !log.has_all_removals_after(file_version, decode_change_log(push.encoded_log, file_version));
   MergeContext context{log.expand_identities(log.list_replaced_items()), push.is_rollback,
-                       log.may_have_change_after(file_version, ChangeKind::kServers)};
+                       may_lack_removals && log.may_have_change_after(file_version, ChangeKind::kServers)};
   if (push.server_choice == ServerChoice::kMerge) {
     const bool may_remove_servers = !are_origins_unknown(log, push);
     const std::vector<Server> servers =
@@ -179,7 +187,7 @@ Spec merge_push(const Spec& current, const ChangeLog& log, Spec file, const Push
       }
     }
   }
-  context.may_have_later_edits = log.may_have_change_after(file_version, ChangeKind::kOverride);
+  context.may_have_later_edits = may_lack_removals && log.may_have_change_after(file_version, ChangeKind::kOverride);
   merge_items(current.rules, context, "Rules", file.rules, notes);
   merge_items(current.modes, context, "Modes", file.modes, notes);
   normalize_spec(file);

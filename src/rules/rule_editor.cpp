@@ -74,6 +74,21 @@ std::vector<uint64_t> hash_displaced_items(const Spec& current, const Spec& merg
   return hashes;
 }
 
+/// Returns whether `merged` adds an item to `current` that an edit had replaced or removed.
+bool has_restored_item(const Spec& current, const Spec& merged, const ChangeLog& log) {
+  const std::vector<uint64_t> recorded = log.expand_identities(log.list_replaced_items());
+  // NOLINTNEXTLINE(readability-suspicious-call-argument): the reverse change displaces the added items
+  return std::ranges::any_of(hash_displaced_items(merged, current),
+                             [&](uint64_t hash) { return std::ranges::binary_search(recorded, hash); });
+}
+
+/// Adds the shipped profiles of `current` to `merged`. An edit leaves one behind when it removes its last server.
+void keep_shipped_profiles(const Spec& current, Spec& merged) {
+  for (const auto& entry : current.profiles) {
+    if (std::ranges::count(get_shipped_profiles(), entry.second) != 0) merged.profiles.insert(entry);
+  }
+}
+
 /// Joins the first few of `phrases`, which stand for `total_count`.
 std::string summarize_phrases(std::span<const std::string> phrases, size_t total_count) {
   const auto listed = phrases.first(std::min<size_t>(phrases.size(), 3));
@@ -179,6 +194,7 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
                                                   : std::vector<Server>();
   Spec merged = merge_push(spec_, log_, std::move(file), push, attempt.result.notes);
   const bool is_stale = !push.is_rollback && file_version <= log_.policy_version;
+  if (is_stale) keep_shipped_profiles(spec_, merged);
   if (is_stale && file_version == log_.file_version && merged == spec_) {
     const auto is_edited = [](const Server& server) { return server.origin.is_edit; };
     if (std::ranges::equal(merged.servers, spec_.servers, {}, is_edited, is_edited)) return;
@@ -200,7 +216,12 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
   }
   attempt.require_confirmation();
 
-  log_.remove_replaced_items(hash_displaced_items(spec_, merged));
+  const bool undoes_edit = has_overwritten_edit(spec_, merged) || has_restored_item(spec_, merged, log_);
+  // The edits that the restored version had recorded are in effect again.
+  const std::vector<uint64_t> restored_hashes = log_.expand_identities(restored_log.list_replaced_items());
+  std::vector<uint64_t> displaced_hashes = hash_displaced_items(spec_, merged);
+  std::erase_if(displaced_hashes, [&](uint64_t hash) { return std::ranges::binary_search(restored_hashes, hash); });
+  log_.remove_replaced_items(std::move(displaced_hashes));
   log_.record_renames(spec_.servers, merged.servers);
   if (!push.is_rollback) {
     log_.has_unknown_origins &= push.has_unknown_origins;
@@ -221,7 +242,7 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
       (push.is_rollback ? fmt::format("rollback to {}: ", file_version) : "push: ") + summarize_changes(changes);
   const auto replaced_count = std::ranges::count_if(
       changes, [](const Change& change) { return change.kind == "server" && change.type != ChangeType::kAdded; });
-  if (is_large_share(replaced_count, spec_.servers.size()) || has_overwritten_edit(spec_, merged)) {
+  if (is_large_share(replaced_count, spec_.servers.size()) || undoes_edit) {
     log_.bulk_version = record.version;
   }
   log_.start_policy(record.version);

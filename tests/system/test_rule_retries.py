@@ -1,10 +1,12 @@
 """Rule changes that a client repeats until it gets an answer."""
 
+import json
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from local_cluster import LocalCluster
+from local_cluster import LocalCluster, wait_until
+from test_lost_change_log import SERVERS, change_rules, write_rules
 from test_rules import get_server_addresses
 
 
@@ -32,3 +34,20 @@ def test_a_push_during_a_site_restart_keeps_the_inventory(create_cluster: Callab
                 future.result()
         cluster.wait_until_ready()
         assert len(get_server_addresses(cluster)) == server_count
+
+
+def test_a_retried_rollback_needs_no_history(create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster("--filters", 1).start()
+    change_rules(cluster, "push", write_rules(cluster, 2, SERVERS[:1]))
+    change_rules(cluster, "push", write_rules(cluster, 3, SERVERS))
+    request_path = "/v1/rules/rollback?request_id=1"
+    assert cluster.send_admin_request("tracker-1", "POST", request_path)[0] == 200
+    wait_until(lambda: list(cluster.directory.glob("data/filter-1/rules-*[-0]4")))
+    for path in cluster.directory.glob("data/filter-1/rules-*[-0][123]"):
+        path.unlink()
+    cluster.stop()
+    cluster.start()
+
+    status, body = cluster.send_admin_request("filter-1", "POST", request_path)
+    assert (status, json.loads(body)) == (200, {"version": 4, "changed": True})
+    assert get_server_addresses(cluster) == SERVERS[:1]

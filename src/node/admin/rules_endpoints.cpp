@@ -78,14 +78,15 @@ Operation read_push(AdminApi& /*api*/, const HttpRequest& request, json& /*reply
 Operation read_rollback(AdminApi& api, const HttpRequest& request, json& reply) {
   rules::Push push{.server_choice = read_server_choice(request), .is_rollback = true};
   std::optional<uint64_t> version = find_integer_parameter(request, "version");
-  if (!version) {
-    wait_for_current_rules(api);
-    const replication::RuleSet active = load_rule_version(api);
-    const rules::ChangeLog log = rules::decode_change_log(active.get_change_log(), active.id.version);
-    version = find_previous_policy(api, log, push.server_choice);
-    push.undone_policy_version = log.policy_version;
-  }
-  const replication::RuleSet restored = load_rule_version(api, version);
+  if (!version) wait_for_current_rules(api);
+  const replication::RuleSet active = load_rule_version(api);
+  const rules::ChangeLog log = rules::decode_change_log(active.get_change_log(), active.id.version);
+  // The primary answers a repeated request from its record, so this node need not have the restored set.
+  const bool is_repeated =
+      std::ranges::count(log.records, read_request_id(request), &rules::ChangeRecord::request_id) != 0;
+  if (!version || is_repeated) push.undone_policy_version = log.policy_version;
+  if (!version && !is_repeated) version = find_previous_policy(api, log, push.server_choice);
+  const replication::RuleSet restored = is_repeated ? active : load_rule_version(api, version);
   reply["restored_version"] = restored.id.version;
   push.encoded_spec = *restored.content;
   const rules::RuleEditor editor = open_rule_editor(restored);  // It gives an initial set its log.

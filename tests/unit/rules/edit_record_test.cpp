@@ -1,5 +1,6 @@
 // What pushes and rollbacks keep of earlier edits.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "rules/codec.h"
 #include "rules/formatter.h"
@@ -186,6 +187,73 @@ TEST_F(EditRecordTest, UnrecordedServerSurvivesARestore) {
   editor.record_initial_file();
   ASSERT_EQ(push_servers({alice}), "");
   EXPECT_THAT(get_servers(), ElementsAre(alice, bob));
+}
+
+TEST_F(EditRecordTest, RollbackRestoresAnEditedServerAfterAnUnrelatedEdit) {
+  start_cluster({});
+  put_servers({alice});
+  const Push rollback = make_rollback();
+  ASSERT_EQ(apply_operation(Push{encode(make_spec(3, {})), ServerChoice::kReplace}).error, "");
+  put_servers({bob});
+  ASSERT_EQ(apply_operation(rollback).error, "");
+  EXPECT_THAT(get_servers(), ElementsAre(alice, bob));
+}
+
+TEST_F(EditRecordTest, RollbackOfAPushOverARemovalNeedsTheVersionOfTheRemoval) {
+  for (const ServerChoice choice : {ServerChoice::kMerge, ServerChoice::kReplace}) {
+    start_cluster({alice});
+    remove_server("alice");
+    ASSERT_EQ(apply_operation(Push{encode(make_spec(3, {make_server(1, "alice", 2)})), choice}).server_count, 1);
+    EXPECT_EQ(editor.get_log().find_rollback_version_min(/*includes_servers=*/false), 2);
+  }
+}
+
+TEST_F(EditRecordTest, RollbackKeepsTheRecordOfTheRemovalThatItRestores) {
+  start_cluster({alice});
+  remove_server("alice");
+  const Push rollback = make_rollback();
+  ASSERT_EQ(apply_operation(Push{encode(make_spec(3, {alice})), ServerChoice::kReplace}).server_count, 1);
+  ASSERT_EQ(apply_operation(rollback).error, "");
+  ASSERT_EQ(push_servers({alice}), "");
+  EXPECT_THAT(get_servers(), IsEmpty());
+}
+
+TEST_F(EditRecordTest, RollbackRestoresNoRemovedServerWhosePortsAPushReused) {
+  start_cluster({alice});
+  const Push rollback = make_rollback();
+  remove_server("alice");
+  ASSERT_EQ(push_servers({make_server(1, "carol", 1)}), "");
+  ASSERT_EQ(apply_operation(rollback).error, "");
+  EXPECT_THAT(get_servers(), IsEmpty());
+}
+
+TEST_F(EditRecordTest, PushCanBeRepeatedAfterTheLastServerOfAProfileIsRemoved) {
+  start_cluster({});
+  const Push push{encode(make_spec(2, {}))};
+  ASSERT_EQ(apply_operation(push).error, "");
+  put_servers({{alice.address, alice.name, Policy{.services = {parse_service("udp/27015:source")}}}});
+  remove_server("alice");
+  EXPECT_EQ(apply_operation(push).status, ChangeStatus::kUnchanged);
+}
+
+TEST_F(EditRecordTest, RollbackRestoresAnEditedServerWhenTheRecordIsFull) {
+  start_cluster({});
+  for (size_t index = 0; index < ChangeLog::kReplacedItemCountMax; ++index) {
+    for (const ServerEdit& edit : {ServerEdit{.added_servers = {bob}}, ServerEdit{.removed_servers = {"bob"}}})
+      editor.apply_request({++last_request_id, editor.get_spec().version, "", {}, false, edit}, 0);
+  }
+  put_servers({alice});
+  const Push rollback = make_rollback();
+  ASSERT_EQ(apply_operation(Push{encode(make_spec(3, {})), ServerChoice::kReplace}).error, "");
+  put_servers({bob});
+  ASSERT_EQ(apply_operation(rollback).error, "");
+  EXPECT_THAT(get_servers(), ElementsAre(alice, bob));
+}
+
+TEST_F(EditRecordTest, FirstAttemptOfAnEditSurvivesAChangeWithoutALog) {
+  const ChangeRequest request{.id = 1, .known_version = 1, .operation = ServerEdit{.added_servers = {alice}}};
+  editor = RuleEditor(make_spec(2, {bob}), {});  // An edit at a node of release 0.1.0 overtakes the request.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(editor.apply_request(request, 0).error, ""), "older than the record");
 }
 
 }  // namespace
