@@ -18,15 +18,28 @@ constexpr size_t kSliceSize = 1024;  // Keeps each task on the replication threa
 
 }  // namespace
 
+TimeoutClassUpdater::TimeoutClassUpdater(AdminApi& api)
+    : api_(api),
+      marker_(api.get_context().get_directory().get_data_directory(api.get_context().get_node().name)),
+      interrupted_version_(marker_.load_version()) {
+  if (!interrupted_version_) return;
+  // Two voters store a set before its activation, so one that lacks it can leave its moves to those.
+  const std::optional<replication::RuleSet> stored = api.get_rule_store().load_rules();
+  if (!stored || stored->id.version <= *interrupted_version_) interrupted_version_.reset();
+}
+
 void TimeoutClassUpdater::update_sessions() {
   auto previous = std::exchange(rules_, api_.get_context().get_rules());
-  if (!previous && rules_) load_earlier_rules();
+  if (!previous && rules_ && interrupted_version_) load_earlier_rules();
   const bool has_changed = previous && previous != rules_ && rules::may_change_timeout_classes(*previous, *rules_);
   if (has_changed) earlier_rules_.push_back({std::move(previous)});
   if (earlier_rules_.size() > kEarlierRulesCountMax) earlier_rules_.erase(earlier_rules_.begin() + 1);
   if (!rules_) return;
   const uint64_t version = rules_->get_spec().version;
-  if (earlier_rules_.empty()) return api_.set_class_move_progress({version, std::nullopt});
+  if (earlier_rules_.empty()) {
+    api_.set_class_move_progress({version, std::nullopt});
+    return marker_.store_version(version);
+  }
   if (has_changed) {
     scan_tick_.reset();
     change_time_ = read_clock();
@@ -59,6 +72,7 @@ void TimeoutClassUpdater::load_earlier_rules() {
     if (rules::may_change_timeout_classes(*earlier, *rules_)) {
       earlier_rules_.push_front({.rule_set = std::move(earlier), .may_shorten = false});
     }
+    if (entry.id.version <= interrupted_version_) return;
   }
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "node/admin/admin_api.h"
+#include "node/class_move_marker.h"
 
 namespace seawall {
 
@@ -10,7 +11,8 @@ namespace seawall {
 /// makes it independent of any one's failure.
 class TimeoutClassUpdater {
  public:
-  explicit TimeoutClassUpdater(AdminApi& api) : api_(api) {}
+  /// Call it before the replication thread starts.
+  explicit TimeoutClassUpdater(AdminApi& api);
 
   /// Call it often, on a thread of its own.
   void update_sessions();
@@ -18,7 +20,7 @@ class TimeoutClassUpdater {
  private:
   struct EarlierRules {
     std::shared_ptr<const rules::RuleSet> rule_set;
-    /// False for a set of the history. Its scan may have ended long ago, and an import may have chosen its class since.
+    /// False for a set of the history. Another voter may have ended its scan, and an import may have followed.
     bool may_shorten = true;
   };
 
@@ -34,6 +36,9 @@ class TimeoutClassUpdater {
   void submit_entries(std::span<const SessionEntry> entries);
 
   AdminApi& api_;
+  ClassMoveMarker marker_;
+  /// The marker's version at the start, if the previous process had stored a later rule set.
+  std::optional<uint64_t> interrupted_version_;
   std::shared_ptr<const rules::RuleSet> rules_;
   /// The rule sets whose classes a session may still have, until a repeated scan finds none.
   std::deque<EarlierRules> earlier_rules_;

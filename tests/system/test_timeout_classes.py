@@ -56,6 +56,30 @@ def test_import_with_a_higher_proof_keeps_the_longer_class(create_cluster: Calla
     assert get_classes_by_port(cluster) == {21: "tcp", 22: "long"}
 
 
+def list_marker_paths(cluster: LocalCluster) -> list[Path]:
+    return [directory / "timeout-classes" for directory in cluster.directory.glob("data/tracker-*")]
+
+
+def wait_for_completed_moves(cluster: LocalCluster, version: int) -> None:
+    expected = f"seawall-timeout-classes-v1 {version}\n"
+    wait_until(lambda: {path.exists() and path.read_text() for path in list_marker_paths(cluster)} == {expected})
+
+
+def test_restart_keeps_the_class_of_an_import_after_a_move(create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster("--filters", 1)
+    write_rules(cluster, 1, ["tcp/21"])
+    cluster.start()
+    cluster.run("rules", "push", write_rules(cluster, 2, ["tcp/21@long"]))
+    wait_for_completed_moves(cluster, 2)
+    import_sessions(cluster, {21: "short"})
+    cluster.stop()
+    cluster.start()
+    # The marker of this version follows any scan that the restart has caused.
+    cluster.run("rules", "push", write_rules(cluster, 3, ["tcp/21@long", "tcp/22"]))
+    wait_for_completed_moves(cluster, 3)
+    assert get_classes_by_port(cluster) == {21: "short"}
+
+
 def restart_during_a_move(cluster: LocalCluster, old_class: str, new_class: str) -> None:
     write_rules(cluster, 1, [f"tcp/21@{old_class}"])
     cluster.start()
@@ -65,6 +89,8 @@ def restart_during_a_move(cluster: LocalCluster, old_class: str, new_class: str)
     cluster.start()
     import_sessions(cluster, {21: old_class})  # The state that an interrupted scan leaves.
     cluster.stop()
+    for path in list_marker_paths(cluster):
+        path.write_text("seawall-timeout-classes-v1 1\n")
     cluster.start()
 
 
