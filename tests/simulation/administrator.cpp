@@ -138,9 +138,15 @@ void Administrator::supervise_recovery() {
 
 void Administrator::on_step() {
   for (const Node& node : world_.nodes) {
-    if (node.is_alive() && router_.get_signalled_health(node.get_id()) == Health::kReady) {
+    if (node.is_alive() && node.get_health() == Health::kReady) {
       once_ready_nodes_[node.get_id()] = true;
     }
+  }
+}
+
+void Administrator::on_event(const Node& node, const replication::Event& event) {
+  if (event.kind == replication::EventKind::kDiverged && world_.fault_history.has_corruption) {
+    once_ready_nodes_[node.get_id()] = false;
   }
 }
 

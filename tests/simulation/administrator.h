@@ -14,6 +14,7 @@ class Administrator final : public Observer {
   }
 
   void on_step() override;
+  void on_event(const Node& node, const replication::Event& event) override;
   void on_process_stopped(const Node& node) override { once_ready_nodes_[node.get_id()] = false; }
 
   void start_cluster();
@@ -50,7 +51,7 @@ class Administrator final : public Observer {
   void supervise_recovery();
   [[nodiscard]] bool needs_forced_recovery() const;
   /// Returns true if no node is ready, and two voters have failed together: they are dead, or have not been ready
-  /// since their start.
+  /// since their start or since an injected corruption cost them their table.
   [[nodiscard]] bool is_wait_permitted() const;
   void send_roster_change(size_t id);
   Node& draw_voter();
@@ -61,7 +62,7 @@ class Administrator final : public Observer {
   size_t activity_count_ = 0;
   std::array<Duration, kNodeCapacity> restart_times_{};
   NodeMask draining_nodes_;
-  /// The nodes whose present process has signalled `ready` to the router.
+  /// The nodes that have been `ready` since they last failed.
   NodeMask once_ready_nodes_;
   bool has_recovered_site_ = false;
 };
