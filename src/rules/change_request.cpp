@@ -35,7 +35,7 @@ static void visit_fields(auto& codec, Is<ChangeRequest> auto& request) {
 }
 static void visit_fields(auto& codec, Is<ChangeResult> auto& result) {
   codec(result.status, result.error, result.version, result.server_count, result.is_repeated, result.notes,
-        result.hazards);
+        result.hazards, result.restored_version);
 }
 
 uint64_t draw_request_id() {

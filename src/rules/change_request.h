@@ -82,6 +82,8 @@ struct ChangeResult {
   bool is_repeated = false;          ///< An earlier copy of the request made `version`.
   std::vector<std::string> notes;    ///< Effects that the author may not expect.
   std::vector<std::string> hazards;  ///< Effects that need confirmation.
+  /// Of a repeated rollback: the version that its first copy restored.
+  std::optional<uint64_t> restored_version;
 };
 
 uint64_t draw_request_id();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "rules/codec.h"
 #include "rules/compile_matcher.h"
@@ -21,6 +22,15 @@ class Refusal : public Error {
  public:
   using Error::Error;
 };
+
+constexpr std::string_view kRollbackSummaryPrefix = "rollback to ";
+
+std::optional<uint64_t> find_restored_version(std::string_view summary) {
+  if (!summary.starts_with(kRollbackSummaryPrefix)) return std::nullopt;
+  uint64_t version = 0;
+  std::from_chars(summary.begin() + kRollbackSummaryPrefix.size(), summary.end(), version);
+  return version;
+}
 
 bool has_expired(const Rule& rule, int64_t now) { return rule.expiry_time && *rule.expiry_time <= now; }
 
@@ -138,7 +148,8 @@ ChangeResult RuleEditor::apply_in_any_format(const ChangeRequest& request, int64
     return {.status = ChangeStatus::kApplied,
             .version = record->version,
             .server_count = spec_.servers.size(),
-            .is_repeated = true};
+            .is_repeated = true,
+            .restored_version = find_restored_version(record->summary)};
   }
   if (request.known_version < log_.complete_after_version) {
     return {ChangeStatus::kUnknown,
@@ -238,8 +249,8 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
   ChangeRecord& record = attempt.record;
   const std::vector<Change> changes = diff_specs(spec_, merged);
   record.version = std::max(record.version, file_version);
-  record.summary =
-      (push.is_rollback ? fmt::format("rollback to {}: ", file_version) : "push: ") + summarize_changes(changes);
+  record.summary = (push.is_rollback ? fmt::format("{}{}: ", kRollbackSummaryPrefix, file_version) : "push: ") +
+                   summarize_changes(changes);
   const auto replaced_count = std::ranges::count_if(
       changes, [](const Change& change) { return change.kind == "server" && change.type != ChangeType::kAdded; });
   if (is_large_share(replaced_count, spec_.servers.size()) || undoes_edit) {

@@ -49,5 +49,5 @@ def test_a_retried_rollback_needs_no_history(create_cluster: Callable[..., Local
     cluster.start()
 
     status, body = cluster.send_admin_request("filter-1", "POST", request_path)
-    assert (status, json.loads(body)) == (200, {"version": 4, "changed": True})
+    assert (status, json.loads(body)) == (200, {"version": 4, "changed": True, "restored_version": 2})
     assert get_server_addresses(cluster) == SERVERS[:1]

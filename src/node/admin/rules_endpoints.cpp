@@ -170,7 +170,7 @@ void handle_change(AdminApi& api, RuleChanger& changer, const ChangeRoute& route
   const bool is_server_edit = std::holds_alternative<rules::ServerEdit>(change.operation);
   const rules::ChangeResult result = changer.submit_request(std::move(change), response);
   reply.update({{"version", result.version}, {"changed", result.status == rules::ChangeStatus::kApplied}});
-  if (result.is_repeated) reply.erase("restored_version");  // By now, another policy is the previous one.
+  if (result.restored_version) reply["restored_version"] = *result.restored_version;
   if (is_server_edit) reply["server_count"] = result.server_count;
   if (!result.notes.empty()) reply["notes"] = result.notes;
   response.send_json(reply);
