@@ -444,7 +444,8 @@ Reason FlowAdmission::admit_later_fragment(Candidate& candidate) {
   const uint32_t site_rate = candidate.rate;
   const bool is_near_limit = candidate.budget->bucket.total.get_debt(now_) > LimitShares::kNearLimitDebt;
   if (is_divided_by_demand) raise_fragment_share(candidate);
-  const Reason reason = spender_.charge_attempt(candidate, rank);
+  const Reason reason = level == PairLevel::kNone ? spender_.charge_attempt(candidate, rank)
+                                                  : spender_.charge_session_fragment(candidate, rank);
   const soft_state::LimitKey key{candidate.packet->destination, LimitShares::kFragmentsCode};
   if (is_divided_by_demand && (is_near_limit || state_.limit_shares.get_share(key) != 0)) {
     if (is_admission(reason) && site_rate <= kCountedFragmentRateMax) {

@@ -64,6 +64,7 @@ class HealthMonitor {
   /// from a cut-off one that routers use too, so it counts them all. Neither counts a peer that a voter reports as
   /// drained, and a ready filter does not count one that a voter reports as unrouted.
   [[nodiscard]] uint32_t count_filters_in_use(bool is_ready) const;
+  void update_budget_share(Lease& lease);
   void update_site(Lease& lease);
   void update_summary();
 
@@ -90,6 +91,7 @@ class HealthMonitor {
   /// After a cancelled leave, the node serves only once a verified peer has answered its new incarnation.
   uint64_t witnessed_incarnation_;
   bool has_served_ = false;
+  bool has_budget_share_ = false;
   bool is_worker_stalled_ = false;
   Instant eligible_since_ = kNever;
   Instant rules_outdated_since_ = kNever;
