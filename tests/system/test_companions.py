@@ -5,6 +5,7 @@ import signal
 import socket
 from ipaddress import IPv4Address
 
+import pytest
 from filter_router import SERVER, push_rules
 from local_cluster import LocalCluster, wait_until
 from site_network import ACK, build_tcp, build_udp, parse_socket_address
@@ -68,3 +69,21 @@ def test_the_limit_holds_after_the_trackers_restart(cluster: LocalCluster) -> No
     sessions = cluster.run_json("sessions", "list", "--client", CLIENT)["sessions"]
     companion_count = sum((session["protocol"], session["proof"]) == ("udp", "strong") for session in sessions)
     assert companion_count <= 4
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="Only the worker that upgrades a companion session counts it")
+def test_upgraded_companions_count_at_another_tracker(cluster: LocalCluster) -> None:
+    services = 'services = ["tcp/64738", "udp/64738:mumble"]'
+    push_rules(cluster, f'[[protected]]\nprefix = "198.51.100.0/24"\nmode = "observe"\n{services}')
+    ports = range(50000, 50004)
+    assert "strong" not in {start_voice_flow(cluster, "tracker-1", port) for port in ports}
+    client = (int(CLIENT), 40000)
+    segments = [build_tcp(VOICE_ENDPOINT, client, ACK, 500), build_tcp(client, VOICE_ENDPOINT, ACK, 1, 500)]
+    mirror_until_established(cluster, "tracker-1", 40000, segments)
+    wait_until(lambda: {start_voice_flow(cluster, "tracker-1", port) for port in ports} == {"strong"})
+    for number in (1, 2, 3):
+        cluster.run("drain", f"tracker-{number}")
+        if start_voice_flow(cluster, f"tracker-{number % 3 + 1}", 51000 + number) == "strong":
+            pytest.fail(f"{CLIENT} has a fifth companion session after the drain of tracker-{number}")
+        cluster.run("drain", f"tracker-{number}", "--resume")
+        cluster.wait_until_ready()

@@ -82,6 +82,20 @@ TEST(KnownHintIssues, UdpFlowThatTheRemoteStartsAtAClosedPortGetsNoSession) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_level(key), ProofLevel::kNone), "get_level");
 }
 
+TEST(KnownHintIssues, UnprovenFlowGetsNoSessionAfterAPushClosesItsPort) {
+  TestTracker tracker(make_spec("quake3"));
+  tracker.mirror_exchange(kKey);
+  ASSERT_TRUE(tracker.confirmations.empty());
+  const rules::RuleSet closed_rules(make_spec_with_closed_ports());
+  for (const bool is_outbound : {true, false, true, false}) {
+    tracker.now += 1100ms;
+    const Bytes datagram = build_datagram(make_packet(kKey, is_outbound));
+    const auto summaries = tracker.intake.process_datagrams(std::array{ByteView(datagram)}, &closed_rules, {});
+    tracker.confirmer.add_summaries(summaries, closed_rules, tracker.now, false, tracker.confirmations);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tracker.confirmations.empty()), "confirmations");
+}
+
 TEST(ExpectedReply, IsRepeatedTwicePerSecondForAStream) {
   Counters counters;
   RequestLimiter limiter(1, {}, counters);
