@@ -11,7 +11,9 @@
 #include "node/admin/endpoints.h"
 #include "node/admin/node_report.h"
 #include "node/admin/secrets_endpoints.h"
+#include "node/attacks/periodic_thread.h"
 #include "node/node_descriptor.h"
+#include "node/workers/forwarding_probe.h"
 #include "rules/rule_set.h"
 
 namespace seawall {
@@ -142,6 +144,7 @@ void Node::start_parts() {
   }
   state_.set_session_listener(plane_->get_session_listener());
   if (state_.get_node().role == Role::kFilter) {
+    start_forwarding_probe();
     output_monitor_ = std::make_unique<OutputMonitor>(state_.get_node().packet_address.address);
   }
   add_report_endpoints();
@@ -173,6 +176,7 @@ void Node::start_parts() {
 }
 
 void Node::stop_parts() {
+  forwarding_probe_thread_ = {};
   is_stopping_ = true;
   state_.get_workers().stop_workers();
   soft_state_.stop_thread();
@@ -302,6 +306,20 @@ void Node::check_packet_ports() {
     has_failed = !output_monitor_->describe_failure().empty();
   }
   if (state_.get_workers().set_output_failed(has_failed) != has_failed) bfd_.notify_health_change();
+}
+
+void Node::start_forwarding_probe() {
+  NextHopSelector& selector = state_.get_workers().get_next_hop_selector();
+  const Address& local_address = state_.get_node().bfd_ready_address.address;
+  if (!selector.has_other_router() || local_address.is_loopback()) return;  // No router forwards to loopback.
+  forwarding_probe_thread_ = start_periodic_thread(
+      "router-probe", ForwardingProbe::compute_check_interval(state_.get_cluster()),
+      [this, &selector, probe = ForwardingProbe(state_.get_cluster(), local_address)](const std::stop_token&) mutable {
+        const auto rules = state_.get_rules();
+        if (!rules) return;
+        selector.check_forwarding(
+            [&](const Endpoint& router) { return probe.check_router(router, rules->get_spec().protected_prefixes); });
+      });
 }
 
 void Node::reserve_worker_cores() {

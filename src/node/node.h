@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <thread>
 
 #include "io/datagram/input_monitor.h"
 #include "io/datagram/output_monitor.h"
@@ -57,6 +58,8 @@ class Node final : public AdminApi {
   void reconcile_roster();
   /// Takes the node down while it cannot receive packets, or a filter cannot send to the next hop.
   void check_packet_ports();
+  /// Starts to report to a filter's NextHopSelector which routers forward, if it has a choice.
+  void start_forwarding_probe();
   /// Moves a filter's other threads off the cores of its workers, once they no longer need them to load the table.
   void reserve_worker_cores();
   void add_report_endpoints();
@@ -79,6 +82,7 @@ class Node final : public AdminApi {
   std::optional<CrashMarker> crash_marker_;
   std::optional<AttackMonitor> attack_monitor_;    ///< On voters.
   std::unique_ptr<OutputMonitor> output_monitor_;  ///< On filters.
+  std::jthread forwarding_probe_thread_;
   RecentCounters recent_counters_;
   std::atomic<bool> is_stopping_ = false;
   bool is_roster_reconciled_ = false;

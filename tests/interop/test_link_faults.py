@@ -33,7 +33,9 @@ def test_a_node_is_withdrawn_while_its_mtu_is_below_that_of_the_others(site: Rou
     site.wait_until_routed()
 
 
-def deploy_two_routers(site: RoutedSite, *, uses_next_hop_servers: bool = False) -> Callable[[], bool]:
+def deploy_two_routers(
+    site: RoutedSite, *, uses_next_hop_servers: bool = False, second_router_script: str = ""
+) -> Callable[[], bool]:
     """Returns a function that sends a packet by the router that is not `next_hop`, and tells whether it arrives.
 
     Each router has its own servers. The receiver is behind the sending router, unless `uses_next_hop_servers`.
@@ -48,6 +50,7 @@ def deploy_two_routers(site: RoutedSite, *, uses_next_hop_servers: bool = False)
     second.router.run_script("ip address flush dev scrub; ip address add 192.0.2.2/24 dev scrub")
     second.router.run_script("ip link set eth0 master scrub")
     site.router.run_script("ip link set second master scrub")
+    second.router.run_script(second_router_script)
     for verb in ("create", "divert"):
         second.router.run_command("bash", directory / "tunnels", verb)
     second.router.start_process("bird", "nice", "-n", -15, "bird", "-f", "-c", "bird.conf", "-s", "bird.socket")
@@ -57,6 +60,8 @@ def deploy_two_routers(site: RoutedSite, *, uses_next_hop_servers: bool = False)
     server.bind((UDP_SERVER, 7001))
 
     def is_delivered() -> bool:
+        while select.select([server], [], [], 0)[0]:
+            server.recv(100)
         client.sendto(b"\x0f\xffconnect", server.getsockname())
         return bool(select.select([server], [], [], 0.1)[0])
 
@@ -71,6 +76,45 @@ def test_the_next_hop_router_receives_the_traffic_of_the_other_router(site: Rout
 def test_the_other_router_keeps_its_traffic_when_the_next_hop_router_fails(site: RoutedSite) -> None:
     is_delivered = deploy_two_routers(site)
     site.router.run_script("ip address flush dev scrub")  # Its bridge remains the nodes' switch.
+    wait_until(is_delivered)
+
+
+def stop_next_hop_bird(site: RoutedSite) -> None:
+    """Returns when each filter has told the `next_hop` router that both of its BFD sessions are down."""
+    site.router.run_command("birdc", "-s", site.directory / "bird.socket", "down")
+    receiver = open_socket(site.router, socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_UDP)
+    addresses = {f"192.0.2.{host}" for host in (21, 22, 23, 121, 122, 123)}
+
+    def are_sessions_down() -> bool:
+        while select.select([receiver], [], [], 0)[0]:
+            packet, source = receiver.recvfrom(100)
+            if int.from_bytes(packet[22:24]) == 3784 and packet[29] >> 6 == 1:  # The state Down.
+                addresses.discard(source[0])
+        return not addresses
+
+    wait_until(are_sessions_down)
+
+
+@pytest.mark.parametrize("route_command", ["", "ip route add default via 203.0.113.7"], ids=["no_route", "default"])
+def test_a_next_hop_without_bird_keeps_the_traffic_if_only_it_reaches_the_servers(
+    site: RoutedSite, route_command: str
+) -> None:
+    is_delivered = deploy_two_routers(
+        site, uses_next_hop_servers=True, second_router_script=f"ip link set servers down; {route_command}"
+    )
+    for host in site.hosts.values():  # An inherited rp_filter needs a route to the source of the probes.
+        host.run_script("ip route add default via 192.0.2.1")
+    stop_next_hop_bird(site)
+    wait_until(is_delivered)
+
+
+@pytest.mark.parametrize("fault_command", ["", "ip link set filters down", "ip link set servers down"])
+def test_stopping_bird_on_the_next_hop_moves_the_traffic_to_an_equal_router(
+    site: RoutedSite, fault_command: str
+) -> None:
+    is_delivered = deploy_two_routers(site)
+    site.router.run_script(fault_command)
+    stop_next_hop_bird(site)
     wait_until(is_delivered)
 
 

@@ -9,7 +9,8 @@
 namespace seawall {
 
 /// Selects where a filter sends its output: `next_hop`, or the same port of another router while `next_hop` is a router
-/// that has no BFD session with the filter, or to which the kernel refuses to send.
+/// that has no BFD session with the filter, or to which the kernel refuses to send. It never leaves a `next_hop`
+/// that is known to forward for a router that is not.
 class NextHopSelector {
  public:
   explicit NextHopSelector(const ClusterConfig& cluster);
@@ -28,11 +29,18 @@ class NextHopSelector {
   /// also accepts a probe, so each is tried once, and again only after it has had a session or refused a probe.
   void try_other_router(const std::function<bool(const Endpoint&)>& send_probe);
 
+  /// Returns whether `next_hop` is one of several routers.
+  bool has_other_router() const;
+
+  /// Calls `is_forwarding` once for each router. One thread calls it periodically, so that the results precede
+  /// the end of a BFD session.
+  void check_forwarding(const std::function<bool(const Endpoint&)>& is_forwarding);
+
   /// Any thread may call it.
   const Endpoint& get_next_hop() const {
-    const Endpoint* selected = selected_.load(std::memory_order_relaxed);
-    return selected == refused_.load(std::memory_order_relaxed) ? *fallback_.load(std::memory_order_relaxed)
-                                                                : *selected;
+    const Router* router = selected_.load(std::memory_order_relaxed);
+    if (router == refused_.load(std::memory_order_relaxed)) router = fallback_.load(std::memory_order_relaxed);
+    return (router->is_avoided.load(std::memory_order_relaxed) ? configured_ : *router).tunnel_endpoint;
   }
 
  private:
@@ -42,13 +50,14 @@ class NextHopSelector {
     int session_count = 0;
     std::atomic<bool> is_candidate = false;  ///< It is `next_hop`, or the BFD sessions could once have selected it.
     std::atomic<bool> is_tried = false;      ///< See try_other_router.
+    std::atomic<bool> is_avoided = false;  ///< `next_hop` passed the last forwarding check, and this router failed it.
   };
 
-  Endpoint configured_;
+  Router configured_;  ///< Holds only `next_hop`, which need not be in routers_.
   std::deque<Router> routers_;
-  std::atomic<const Endpoint*> selected_ = &configured_;  ///< Relaxed: the endpoints never change.
-  std::atomic<const Endpoint*> fallback_ = &configured_;  ///< Another router with a session, or else selected_.
-  std::atomic<const Endpoint*> refused_ = nullptr;        ///< The router whose last probe failed.
+  std::atomic<const Router*> selected_ = &configured_;  ///< Relaxed: the endpoints never change.
+  std::atomic<const Router*> fallback_ = &configured_;  ///< Another router with a session, or else selected_.
+  std::atomic<const Router*> refused_ = nullptr;        ///< The router whose last probe failed.
 };
 
 }  // namespace seawall

@@ -62,6 +62,17 @@ TEST(NextHopSelector, TriesNoOtherRouterThatNeverHadASession) {
   EXPECT_EQ(selector.get_next_hop(), kFirstRouter);
 }
 
+TEST(NextHopSelector, KeepsANextHopWithoutASessionWhileOnlyItForwards) {
+  NextHopSelector selector(make_cluster(kFirstRouter));
+  selector.record_session_change(1, true, true);
+  for (const bool is_each_forwarding : {true, false}) {
+    selector.check_forwarding([](const Endpoint& router) { return router == kFirstRouter; });
+    EXPECT_EQ(selector.get_next_hop(), kFirstRouter);
+    selector.check_forwarding([&](const Endpoint&) { return is_each_forwarding; });
+    EXPECT_EQ(selector.get_next_hop(), kSecondRouter);
+  }
+}
+
 TEST(NextHopSelector, KeepsANextHopThatIsNoRouter) {
   const Endpoint next_hop = parse_endpoint("192.0.2.3:4789");
   NextHopSelector selector(make_cluster(next_hop));
