@@ -1,4 +1,4 @@
-# rejoin-6: a warm filter that was ahead did not share its newer sessions (open beyond its retained log)
+# rejoin-6: a warm filter that was ahead did not share its newer sessions
 
 **Found by:** a model tester (rejoin), in the fix of replication-11.
 
@@ -12,7 +12,10 @@ most advanced verified node, which can then confirm its table and stream them to
 tmpfs, and a copy and a checksum of each batch, which was not measured. Serving the filter's own version instead would have needed no log,
 but no running node would have confirmed that table, and all others would have needed a snapshot.
 
-**Still open:** if the tracker is further behind than that log, the filter reloads as before.
+If the tracker is further behind than that log, the filter reloads as before, and the other filters fetch its extra sessions as dirty entries
+(`ExtraSessionExchange`). That adds two message kinds, and costs each filter one pass over each holder's table, only without a quorum. The time of
+a pass at full size was not measured. Letting the tracker load the filter's table was rejected: a crash of the filter during that load could leave
+no verified node.
 
-**Test:** `WarmRecovery.RestartedFilterGivesTheLastTrackerTheBatchesThatItMissed`. The case without a log is an expected failure at the
-end of `ReloadTest.RestoredFilterThatIsAheadOfTheLastTrackerServesAllItsSessions`.
+**Test:** `WarmRecovery.RestartedFilterGivesTheLastTrackerTheBatchesThatItMissed`, and without a log
+`ReloadTest.RestoredFilterThatIsAheadOfTheLastTrackerServesAllItsSessions`.

@@ -75,6 +75,8 @@ void Replica::Parts::dispatch(NodeId source, const Message& message, ByteView en
           [&](const SnapshotStart& start) { snapshot_loader.handle_start(source, start); },
           [&](const SnapshotPart& part) { snapshot_loader.handle_part(source, part); },
           [&](const SnapshotEnd&) { throw DecodeError("SnapshotEnd occurs only in disk images"); },
+          [&](const ExtraSessionRequest& request) { extra_sessions.handle_request(source, request); },
+          [&](const ExtraSessionPart& part) { extra_sessions.handle_part(source, part); },
           [&](const RuleChunkRequest& request) { rule_library.handle_request(source, request); },
           [&](const RuleChunk& chunk) { rule_library.handle_chunk(chunk); },
           [&](const Request& request) { as_primary([&](Primary& role) { role.handle_request(source, request); }); },
@@ -121,6 +123,7 @@ void Replica::Parts::advance_protocols() {
   stream_server.send_streams();
   poller.send_polls();
   snapshot_donor.send_snapshots();
+  extra_sessions.request_parts();
   image_writer.write_image();
   rule_library.update_transfers();
   update_pressure();

@@ -6,6 +6,7 @@
 
 #include "replication/catch_up/checkpoint.h"
 #include "replication/catch_up/disk_image.h"
+#include "replication/catch_up/extra_session_exchange.h"
 #include "replication/catch_up/poller.h"
 #include "replication/catch_up/snapshot_donor.h"
 #include "replication/catch_up/table_scanner.h"
@@ -39,6 +40,7 @@ struct Replica::Parts {
   StreamServer stream_server{core};
   SnapshotDonor snapshot_donor{core};
   SnapshotLoader snapshot_loader{core};
+  ExtraSessionExchange extra_sessions{core};
   Subscriber subscriber{core, snapshot_loader};
   Poller poller{core, stream_server, subscriber};
   MirrorMonitor mirror_monitor{core};

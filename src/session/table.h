@@ -138,6 +138,9 @@ class SessionTable {
   void read_partition(size_t partition_index, std::vector<StoredSession>& output) const;
   /// Appends the live entries of a partition, and with `include_dirty` the other dirty ones, as encode_entries does.
   void encode_partition(size_t partition_index, Bytes& output, bool include_dirty = false) const;
+  /// Appends a partition's dirty entries that are neither replicated, expired nor corrupted. Only the writer may call
+  /// it.
+  void encode_extra_entries(size_t partition_index, Bytes& output) const;
   /// Commits the memory that does not grow with use. Safe beside any other call.
   void prefault_memory() const;
   /// Commits memory for the next 65,536 IPv6 sessions or more, which the writer would otherwise have to wait for.

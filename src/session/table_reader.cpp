@@ -119,6 +119,16 @@ void SessionTable::read_partition(size_t partition_index, std::vector<StoredSess
   });
 }
 
+void SessionTable::encode_extra_entries(size_t partition_index, Bytes& output) const {
+  const Implementation& table = *implementation_;
+  EntryAppender appender(output);
+  table.visit_entries(partition_index, [&](const Slot& slot, const PackedEntry& entry) {
+    if (!entry.state.has(SlotState::kDirty) || entry.state.is_live(table.clock)) return;
+    if (!entry.state.is_expired(table.clock) && table.find(entry).slot == &slot) appender.append_entry(entry);
+  });
+  appender.flush_entries();
+}
+
 void SessionTable::encode_partition(size_t partition_index, Bytes& output, bool include_dirty) const {
   const ExpiryClock clock = implementation_->load_clock();
   EntryAppender appender(output);

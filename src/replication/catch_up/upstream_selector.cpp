@@ -64,6 +64,9 @@ bool UpstreamSelector::is_lagging() {
     target_ = peers_.get_peer(*best).summary.applied;
     target_time_ = clock_.get_now();
     applied_at_target_time_ = applied;
+    // Without a primary, no batch is on its way to an upstream that is not ahead itself.
+    const bool is_upstream_behind = upstream_ && peers_.get_peer(*upstream_).summary.applied <= applied;
+    if (is_upstream_behind && peers_.is_filter(peers_.get_local_id()) && !view_.find_primary()) return true;
   }
   return clock_.poll_timer(target_time_, kCurrentLease / 4 * (1U << failed_switch_count_));
 }

@@ -35,6 +35,8 @@ class LocalState {
   bool is_lagging = false;
   /// Written by RuleRunner: an earlier process may have run this version, so a lower one does not permit readiness.
   uint64_t ready_rule_version_min = UINT64_MAX;
+  /// Written by RuleRunner: a recovery awaits the log's stored rule set, and too few nodes have stored it in time.
+  bool is_recovery_stalled = false;
   /// Written by Drain: this drained filter serves as a degraded one, because it knows of no replacement.
   bool is_standby = false;
   bool has_worker_backlog = false;

@@ -133,6 +133,8 @@ struct SiteHealth {
   Version2Field<NodeSet> used_filters;
   /// See PeerTable::find_unrouted_filters.
   Version2Field<NodeSet> unrouted_filters;
+  /// The highest version that the nodes run which the voter hears.
+  Version2Field<uint64_t> running_rule_version;
 };
 
 struct Reply {
@@ -234,6 +236,21 @@ struct SnapshotEnd {
   DigestClaim claim;
 };
 
+// ---- Sessions outside the sender's version. Both need wire version 2. ----
+
+struct ExtraSessionRequest {
+  uint64_t nonce = 0;
+  uint64_t partition_index = 0;
+
+  bool operator==(const ExtraSessionRequest&) const = default;
+};
+
+struct ExtraSessionPart {
+  ExtraSessionRequest request;
+  bool is_last = false;
+  ByteView entries;
+};
+
 // ---- Rule sets ----
 
 struct RuleChunkRequest {
@@ -300,9 +317,10 @@ struct Response {
 };
 
 /// The index of an alternative is its kind on the wire, so new ones go last.
-using Message = std::variant<Poll, Reply, Batch, Prepare, Acknowledge, Submit, SubmitResult, PreVote, PreVoteAnswer,
-                             Fence, FenceAnswer, HandOver, SnapshotRequest, SnapshotStart, SnapshotPart, SnapshotEnd,
-                             RuleChunkRequest, RuleChunk, Request, Response, RemovalNotice>;
+using Message =
+    std::variant<Poll, Reply, Batch, Prepare, Acknowledge, Submit, SubmitResult, PreVote, PreVoteAnswer, Fence,
+                 FenceAnswer, HandOver, SnapshotRequest, SnapshotStart, SnapshotPart, SnapshotEnd, RuleChunkRequest,
+                 RuleChunk, Request, Response, RemovalNotice, ExtraSessionRequest, ExtraSessionPart>;
 
 /// Returns the wire version, the kind and the fields of `message`.
 SharedBytes encode_message(const Message& message);

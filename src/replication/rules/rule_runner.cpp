@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace seawall::replication {
+namespace {
+
+/// Leaves slow disks the time to store an awaited set.
+constexpr Duration kRecoveryActivationTimeout = std::chrono::seconds(10);
+
+}  // namespace
 
 RuleRunner::RuleRunner(Core& core, RuleLibrary& library)
     : environment_(core.environment),
@@ -46,7 +52,11 @@ void RuleRunner::update_gate() {
   bool is_voter_missing = false;
   for (const RosterEntry& node : peers_.get_roster().nodes) {
     if (peers_.is_reachable(node.id)) {
-      highest = std::max(highest, peers_.get_peer(node.id).summary.get_held_rule_version());
+      const Peer& peer = peers_.get_peer(node.id);
+      highest = std::max(highest, peer.summary.get_held_rule_version());
+      // The filters may run a set that this peer has compiled but cannot store.
+      if (peer.site.running_rule_version.value_or(0) == peer.summary.loaded_rule_version)
+        highest = std::max(highest, peer.summary.loaded_rule_version);
     } else {
       is_voter_missing |= node.kind == NodeKind::kVoter;
     }
@@ -58,6 +68,15 @@ void RuleRunner::update_gate() {
   version_min_ = std::max(highest, is_gate_final_ && may_have_run_stored ? state.stored_rules.version : 0);
   gate_time_ = clock_.get_now();
   if (is_gate_final_) local_.ready_rule_version_min = *version_min_;
+}
+
+void RuleRunner::update_recovery_stall() {
+  const ReplicatedState& state = store_.get_state();
+  const bool is_waiting = local_.summary.is_current && state.awaited_nodes.any() &&
+                          state.stored_rules.version > state.active_rules.version &&
+                          state.stored_rules.version == local_.summary.loaded_rule_version;
+  recovery_wait_start_ = is_waiting ? std::min(recovery_wait_start_, clock_.get_now()) : Instant::max();
+  local_.is_recovery_stalled = clock_.has_elapsed(recovery_wait_start_, kRecoveryActivationTimeout);
 }
 
 void RuleRunner::handle_stored(const RuleSetId& id, bool is_durable) {
@@ -107,6 +126,7 @@ void RuleRunner::update_rules() {
   // A set that came from a peer may be ahead of the log.
   if (running_.version > local_.summary.disk_rules.version) store_if_newer(library_.require(running_));
   update_gate();
+  update_recovery_stall();
   activate_newest();
 }
 
@@ -139,6 +159,8 @@ void RuleRunner::activate_newest() {
     if (newest.version != state.active_rules.version && try_activate(newest)) return;
   }
   if (try_activate(state.active_rules)) return;
+  // Restarted voters cannot tell whether the awaited set was active. A filter that runs it is right in both cases.
+  if (local_.is_recovery_stalled && peers_.is_filter(peers_.get_local_id()) && try_activate(state.stored_rules)) return;
   // Without a quorum, no node can tell whether the accepted set was activated. It is valid, and the next primary's
   // choice. With a quorum its activation is usually a moment away, unless too few nodes can store it.
   const bool is_activation_stalled = !local_.summary.is_current || clock_.has_elapsed(gate_time_, kStallTimeout);

@@ -30,6 +30,7 @@ class RuleRunner {
  private:
   [[nodiscard]] bool has_rule_witnesses() const;
   void update_gate();
+  void update_recovery_stall();
   void store_if_newer(const RuleLibrary::Entry& entry);
   [[nodiscard]] RuleSetId find_newest_running_rules() const;
   /// Returns true if `id` is being activated.
@@ -56,6 +57,8 @@ class RuleRunner {
   std::optional<uint64_t> version_min_;
   /// When version_min_ was last computed.
   Instant gate_time_ = kNever;
+  /// Since when a recovery has awaited the activation of a compiled set.
+  Instant recovery_wait_start_ = Instant::max();
 };
 
 }  // namespace seawall::replication

@@ -111,7 +111,13 @@ void TickClock::update_member(NodeId node, std::vector<Record>& records) {
 void TickClock::update_awaited_node(NodeId node, std::vector<Record>& records) {
   const Peer& peer = peers_.get_peer(node);
   const bool has_resubmitted = peer.summary.applied.view == view_.get_fence() && !peer.summary.has_extra_sessions;
-  if (has_resubmitted && !local_.lacks_rules_of(peer.summary)) records.emplace_back(record::Resubmitted{node});
+  const auto runs_held_rules = [&](NodeId filter) {
+    return peers_.get_peer(filter).summary.running_rule_version >= peer.summary.get_held_rule_version();
+  };
+  const bool has_delivered_rules =
+      !local_.lacks_rules_of(peer.summary) ||
+      (local_.is_recovery_stalled && std::ranges::all_of(peers_.get_filters(), runs_held_rules));
+  if (has_resubmitted && has_delivered_rules) records.emplace_back(record::Resubmitted{node});
 }
 
 /// The cluster grows once every node has been restarted with more capacity.

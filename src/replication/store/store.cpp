@@ -100,6 +100,16 @@ void Store::resubmit_truncated_entries() {
   }
 }
 
+void Store::keep_extra_sessions(ByteView entries) {
+  std::vector<SessionEntry> decoded;
+  decode_entries(entries, state_.clock.tick, decoded);
+  std::erase_if(decoded, [this](const SessionEntry& entry) {
+    return state_.clock.is_expired(entry.value) || table_.find(entry.key);
+  });
+  for (const SessionEntry& entry : decoded) table_.mark_dirty(entry);
+  if (!decoded.empty()) ++resubmission_count_;
+}
+
 template <typename Merge>
 bool Store::try_merge(Merge merge) {
   try {

@@ -78,6 +78,8 @@ class Store {
   void truncate_tail(uint64_t index);
   /// Marks those entries dirty, unless the table has them or they have expired meanwhile. The node must be current.
   void resubmit_truncated_entries();
+  /// Adds those of `entries` that the table lacks, and that have not expired, as dirty entries.
+  void keep_extra_sessions(ByteView entries);
 
   // ---- Snapshots ----
 

@@ -1,5 +1,6 @@
 #include "io/peer/peer_backoff.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -20,6 +21,13 @@ TEST(PeerBackoff, TimeoutsDoubleTheTimeoutAndTheDelayUpToTheirLimits) {
     EXPECT_GE(*delays.begin(), delay_min);
     EXPECT_LT(*delays.rbegin(), 2 * delay_min);
   }
+}
+
+/// A known issue of the README. The peer resumes just after a handshake with it has timed out.
+TEST(PeerBackoff, LinkToAResumedPeerReturnsWithin250Milliseconds) {
+  PeerBackoff backoff;
+  for (int count = 0; count < 4; ++count) backoff.record_attempt(false, backoff.get_handshake_timeout());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(backoff.draw_retry_delay(), 250ms), "draw_retry_delay");
 }
 
 TEST(PeerBackoff, SuccessOrImmediateFailureEndsTheBackoff) {

@@ -1,6 +1,5 @@
 // A node that returns with an old table, in a cluster whose table is full.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "replication/model/messages.h"
@@ -196,9 +195,17 @@ TEST_F(ReloadTest, RestoredFilterThatIsAheadOfTheLastTrackerServesAllItsSessions
   EXPECT_TRUE(cluster.run_until([&] { return filter.get_status().health == Health::kDegraded; }));
   EXPECT_EQ(count_forwarded(kFilter, kCapacity + 1, 1), 1);
 
-  // Expected to fail: the other filters get that session only once a quorum has returned.
   cluster.run_for(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_forwarded(kOtherFilter, kCapacity + 1, 1), 1), "kOtherFilter");
+  EXPECT_EQ(count_forwarded(kOtherFilter, kCapacity + 1, 1), 1);
+  EXPECT_EQ(count_forwarded(kOtherFilter, 1, kCapacity), 0);
+
+  // The copy reaches a filter that starts cold, and the log once the voters have returned.
+  cluster.start_node(kFilter);
+  EXPECT_TRUE(cluster.run_until([&] { return count_forwarded(kFilter, kCapacity + 1, 1) == 1; }));
+  cluster.start_node(primary);
+  cluster.start_node((primary + 2) % 3);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.are_all_ready(); }));
+  EXPECT_EQ(count_sessions(), 1);
 }
 
 TEST_F(ReloadTest, FilterConfirmsTheImageOfAVoterWithoutAPrimary) {

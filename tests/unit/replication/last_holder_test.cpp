@@ -1,0 +1,77 @@
+// Every voter has restarted, so only filters hold the newest sessions or rules.
+
+#include <gtest/gtest.h>
+
+#include "tests/unit/replication/test_cluster.h"
+
+namespace seawall::replication {
+namespace {
+
+constexpr NodeId kFilter = 3;
+
+class LastHolderTest : public testing::Test {
+ protected:
+  void start_cluster(std::chrono::seconds timeout) {
+    cluster.limits.timeouts.fill(timeout);
+    cluster.start_all();
+    cluster.run_for(1s);
+  }
+
+  /// Voters 0 to 2, filters 3 to 5.
+  TestCluster cluster{3, 3};
+};
+
+TEST_F(LastHolderTest, RestartedVotersWithFullDisksRecoverWithoutTheOperator) {
+  start_cluster(10s);
+  for (const NodeId voter : {0, 1, 2}) cluster.get_node(voter).rule_store_delay = 1h;
+  const auto edit_rules = [](Replica& replica, RequestId request, Instant now) {
+    replica.edit_rules(request, std::make_shared<const Bytes>(1, 1), now);
+  };
+  ASSERT_EQ(cluster.run_request(kFilter, edit_rules).outcome, RequestOutcome::kUnavailable);
+  for (const NodeId voter : {0, 1, 2}) cluster.start_node(voter).rule_store_delay = 1h;
+  const bool has_recovered = cluster.run_until([this] { return cluster.are_all_ready(); }, 30s);
+  ASSERT_TRUE(has_recovered);
+  EXPECT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
+
+  // The set may have been active before the restart, so no filter runs an older one, even after the loss of its disk.
+  cluster.start_node(kFilter);
+  ASSERT_TRUE(cluster.run_until([this] { return cluster.are_all_ready(); }));
+  for (const NodeId filter : {3, 4, 5}) EXPECT_EQ(cluster.get_node(filter).running_rules.id.version, 2);
+}
+
+TEST_F(LastHolderTest, FilterCatchesUpOrWithdrawsWhenTheOnlyHolderResumes) {
+  constexpr NodeId kHolder = 5;
+  const auto pause_holder = [&](Duration duration) {
+    auto paused = cluster.nodes.extract(kHolder);
+    cluster.run_for(duration);
+    cluster.nodes.insert(std::move(paused));
+  };
+  start_cluster(60s);
+  for (const NodeId peer : {0, 1, 2, 5}) {
+    for (const NodeId stale_filter : {3, 4}) cluster.cut_link(stale_filter, peer);
+  }
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
+  for (const NodeId voter : {0, 1, 2}) cluster.start_node(voter);
+  for (const auto& [id, node] : cluster.nodes) node->routing.ready_routers = 0;
+  cluster.cut_links.clear();
+  cluster.link_delay = 45ms;
+  TestNode& holder = cluster.get_node(kHolder);
+  const Instant bfd_failure_time = cluster.now;
+  holder.routing = kUnrouted;
+  pause_holder(3s);
+
+  const Instant deadline = cluster.now + 250ms;
+  cluster.run_for(20ms);
+  pause_holder(80ms);  // A stall of its replication thread.
+  const TestNode& filter = cluster.get_node(kFilter);
+  const auto has_stopped_dropping = [&] {
+    if (holder.lease.is_accurate_after(bfd_failure_time, cluster.now)) holder.routing.usable_routers = 1;
+    return !filter.lease.is_serving || filter.table.get_counts().total == 1;
+  };
+  ASSERT_TRUE(cluster.run_until(has_stopped_dropping));
+  EXPECT_LE(cluster.now, deadline);
+}
+
+}  // namespace
+}  // namespace seawall::replication
