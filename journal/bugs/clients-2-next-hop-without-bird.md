@@ -24,3 +24,6 @@ probed, and the mirror is not.
 **Test:** `test_a_next_hop_without_bird_keeps_the_traffic_if_only_it_reaches_the_servers` in `tests/interop/test_link_faults.py`, and
 `NextHopSelector.KeepsANextHopWithoutASessionWhileOnlyItForwards`. `test_stopping_bird_on_the_next_hop_moves_the_traffic_to_an_equal_router`
 checks the remedy for router-4.
+
+**Still open:** The sites under Cost lose their diverted traffic as before if only `next_hop` reaches the servers.
+`test_a_next_hop_without_bird_keeps_the_traffic_if_no_probe_returns` shows the case of `rp_filter`, and is marked as expected to fail.

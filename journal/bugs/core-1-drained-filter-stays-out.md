@@ -24,6 +24,10 @@ from a failed link, and ends the drain. On a site with over 16 nodes without a v
 drain is therefore wrong, and so is staying `down`. It now stays drained but signals `degraded` until it hears of a replacement, so only a
 router without a `ready` filter uses it. Once it has forwarded sessions in that state, its stop needs a new approval. The cost: if the other filters
 run but are only `degraded`, it gets a share of the traffic and drops the sessions that it has missed, as any cut-off filter does.
+A model tester (restarts) showed this cost as restarts-8: drain filter-1, cut its peer connections, establish a session, and lose two trackers.
+Both filters are then `degraded` with BFD up; filter-1 drops the session and filter-2 forwards it. Without the cut, filter-1 stays `down`.
+The packets were sent to each filter directly, without a router. This is within limit 2 of [the promises](../../docs/promises.md), but release
+0.1.0 has no standby and so lacks this cost. The new approval has a gap too: [restarts-7](restarts-7-standby-stops-while-in-use.md).
 
 **Test:** `tests/unit/replication/replacement_monitor_test.cpp`. Its `ReturnsAfterItLostEveryNodeAtOnceAndTheReplacementDied` demanded the end of
 the drain, which `StaysDrainedWhenItsOwnLinkFails` forbids for the same inputs. It now demands that routers can use the filter, within 0.5 s

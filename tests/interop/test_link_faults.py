@@ -3,6 +3,7 @@
 import re
 import select
 import socket
+import time
 from collections.abc import Callable
 
 import pytest
@@ -106,6 +107,20 @@ def test_a_next_hop_without_bird_keeps_the_traffic_if_only_it_reaches_the_server
         host.run_script("ip route add default via 192.0.2.1")
     stop_next_hop_bird(site)
     wait_until(is_delivered)
+
+
+def test_a_next_hop_without_bird_keeps_the_traffic_if_no_probe_returns(
+    site: RoutedSite, request: pytest.FixtureRequest
+) -> None:
+    is_delivered = deploy_two_routers(site, uses_next_hop_servers=True, second_router_script="ip link set servers down")
+    for host in site.hosts.values():  # The nodes have no route to the source of the probes.
+        host.run_script("sysctl -q net.ipv4.conf.all.rp_filter=2")
+    wait_until(is_delivered)
+    stop_next_hop_bird(site)
+    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=False, reason="without probes, BFD decides"))
+    for _ in range(20):  # Spans the timeout of the last probe that returned.
+        time.sleep(0.05)
+        wait_until(is_delivered, timeout_seconds=2)
 
 
 @pytest.mark.parametrize("fault_command", ["", "ip link set filters down", "ip link set servers down"])

@@ -110,6 +110,41 @@ def test_drained_filter_is_usable_while_no_other_node_answers(cluster: LocalClus
             os.kill(node["pid"], signal.SIGCONT)
 
 
+def test_a_standby_filter_stays_if_its_first_packet_follows_sigterm(
+    cluster: LocalCluster, connect_router, request: pytest.FixtureRequest
+) -> None:
+    def is_standby() -> bool:
+        status = json.loads(cluster.send_admin_request("filter-1", "GET", "/v1/status")[1])
+        return status["state"] == "degraded" and status["connected_router_count"] == 1
+
+    def is_stop_refused() -> bool:
+        return "the stop is refused" in cluster.read_logs()["filter-1"]
+
+    connect_router(cluster)
+    network = Network(cluster)
+    network.establish_session(40000)
+    cluster.run("drain", "filter-1")
+    nodes = cluster.get_nodes()
+    drained = nodes.pop("filter-1")
+    try:
+        for node in nodes.values():
+            os.kill(node["pid"], signal.SIGSTOP)
+        wait_until(is_standby)
+        os.kill(drained["pid"], signal.SIGTERM)
+        time.sleep(0.5)  # The first packet must arrive during the stop's 3 s wait for a primary.
+        wait_until(lambda: network.is_forwarded(drained, 40000))
+        # A router sends only while its BFD session is up.
+        wait_until(lambda: is_stop_refused() or not is_standby() or not network.is_forwarded(drained, 40000))
+        request.applymarker(
+            pytest.mark.xfail(raises=AssertionError, strict=False, reason="packets are counted before the wait")
+        )
+        assert is_stop_refused(), "the only usable filter stopped forwarding"
+        assert network.is_forwarded(drained, 40000)
+    finally:
+        for node in nodes.values():
+            os.kill(node["pid"], signal.SIGCONT)
+
+
 def test_sigterm_does_not_stop_a_drained_filter_whose_replacement_has_left(cluster: LocalCluster) -> None:
     pid = cluster.get_nodes()["filter-1"]["pid"]
     cluster.run("drain", "filter-1")
