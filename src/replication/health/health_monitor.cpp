@@ -194,8 +194,11 @@ void HealthMonitor::update_budget_share(Lease& lease) {
   // Traffic arrives before the voters report this filter's new BFD session.
   const bool is_unrouted =
       site_.unrouted_filters.value_or(NodeSet()).test(local_id) && local_.routing.ready_routers == 0;
-  const bool has_share = peers_.is_filter(local_id) && lease.is_serving && local_.is_member() && !is_unrouted;
-  if (!std::exchange(has_budget_share_, has_share) && has_share) lease.share_start_time = clock_.get_now();
+  ShareState share = ShareState::kNone;
+  if (peers_.is_filter(local_id) && lease.is_serving && !is_unrouted) {
+    share = local_.is_member() ? ShareState::kMember : ShareState::kNonMember;
+  }
+  if (std::exchange(share_state_, share) < share) lease.share_start_time = clock_.get_now();
 }
 
 void HealthMonitor::update_site(Lease& lease) {

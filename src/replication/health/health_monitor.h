@@ -51,6 +51,9 @@ class HealthMonitor {
   [[nodiscard]] NodeSet find_peers_ahead() const { return gate_.find_peers_ahead(); }
 
  private:
+  /// Each step up begins a slow start. A non-member spends a share too, but ready filters count it only once it joins.
+  enum class ShareState : uint8_t { kNone, kNonMember, kMember };
+
   [[nodiscard]] UnreadyStep find_unready_step() const;
   /// The interface silently drops frames above its MTU. The routers' MTU is unknown, so that of most voters stands for
   /// it.
@@ -91,7 +94,7 @@ class HealthMonitor {
   /// After a cancelled leave, the node serves only once a verified peer has answered its new incarnation.
   uint64_t witnessed_incarnation_;
   bool has_served_ = false;
-  bool has_budget_share_ = false;
+  ShareState share_state_ = ShareState::kNone;
   bool is_worker_stalled_ = false;
   Instant eligible_since_ = kNever;
   Instant rules_outdated_since_ = kNever;

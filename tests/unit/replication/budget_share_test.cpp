@@ -85,6 +85,21 @@ TEST(BudgetShare, StartsAgainOnlyAfterAnotherProcessHadIt) {
   EXPECT_FALSE(has_started_again());
 }
 
+TEST(BudgetShare, StartsWhenARestartedFilterServesWithOrWithoutAQuorum) {
+  TestCluster cluster(3, 3);
+  cluster.start_all();
+  for (const bool has_quorum : {true, false}) {
+    if (!has_quorum) {
+      cluster.kill_node(0);
+      cluster.kill_node(1);
+    }
+    cluster.run_for(2s);
+    const Lease& lease = cluster.start_node(3).lease;
+    ASSERT_TRUE(cluster.run_until([&] { return lease.is_serving; }));
+    EXPECT_GE(lease.share_start_time, cluster.now - 10ms) << "has_quorum " << has_quorum;
+  }
+}
+
 TEST(BudgetShare, CountsAnUnroutedFilterWhileARouterMayIgnoreBfd) {
   TestCluster cluster(3, 3);
   cluster.start_all();
