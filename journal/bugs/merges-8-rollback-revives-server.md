@@ -9,7 +9,8 @@ renames her, an edit removes her, and a rollback lists her under the old name wi
 the name.
 
 **Fix:** An edit that removes or renames an edited server records its identity. So that 30,000 states still fit, that
-list holds 65,536 hashes, up to 256 KiB more. The log also links the identities of the last 32,768 renames, in up to 512 KiB.
+list holds 65,536 hashes, up to 256 KiB more. The log also links the identities of the last 32,768 renames, in up to 640 KiB:
+each has four 32-bit halves of up to 5 bytes in LEB128.
 An identity of the address alone was rejected: a rollback would omit a neighbour that the push had removed.
 
 **Test:** `RollbackRestoresNoServerThatEditsAddedAndRemoved`, `RollbackRestoresNoServerThatAnEditRemovedUnderANewName`,

@@ -116,3 +116,27 @@ These remain **open**:
 - Once floods reach 90% of the site's budget, `server_load.cpp` bounds the joins at other servers only statistically. Release 0.1.0 had no such budget.
 - `joins.cpp` excuses a failed join whose mirror copy went to a stopped tracker. Whether the release did so too was not checked.
 - The seeds 306059, 303562 and 97740 in `campaign_test.cpp` probably give other scenarios since patterns were added, and so no longer show their bugs.
+
+## Fourth review
+
+A model reviewer who had written none of them read the changes from 238b59a to cf8ec9e. No scenario and no file of the lab changed. One test had
+become weaker, and hid a bug.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `RestartsOfAFilterAddNoBurst` | It sets the time of the slow start itself; the bound fell from 5,016 to 4,000 | **Weaker:** nothing checked that a restart sets that time. **Restored** by a new test, which found [a bug](restart-burst-without-a-quorum.md). |
+| `PushMerge.MatchesTheModel` | The model ignores an outdated state only if an edit, and not a push, removed the server | **Replaced:** the old model contradicts `ServerThatAPushRemovedCanReturnInItsFirstForm`. The seeds, steps and exact comparison are the same. |
+| `UnrecordedServerSurvivesAPushOfAllServers` | The first push is the text of `rules show` | **Replaced:** that is the trigger of merges-3. The old input was an ordinary file, whose servers the next file removes, as the manual says. |
+| The rest of `edit_record_test.cpp` | The editor is reopened before each change | **As strict.** All 20 tests also pass without that. |
+| `ReturnsAfterItLostEveryNodeAtOnceAndTheReplacementDied` | `degraded` within 0.5 s instead of the end of the drain within 5 s | **Replaced:** `StaysDrainedWhenItsOwnLinkFails` forbids the old result for the same inputs. The drain must still end once the links return. |
+| `SessionSurvivesUntilTheScanAfterAPushReachesIt` | It sets the scan's progress, with a timeout of 4 s and a third filter | **Replaced:** the old test had no scan to wait for. The session must now survive 30 s and a failover instead of 1 s, and then expire. |
+| `restart_during_a_move` | It writes the `timeout-classes` file of an interrupted scan | **Replaced:** after a complete scan, [an import must keep its class](ledger-4-restart-changes-imports.md). The assertions are the same. |
+| `needs_forced_recovery` | It also needs `is_wait_permitted` | **Stricter.** 17e6c18 widened only that new condition: after any injected corruption, a voter that diverges counts as failed. |
+| `is_delivered` | It discards earlier packets first | **Stricter** |
+| `last_holder_test.cpp`, `RecentHitAtACutOffFilterRevivesNoOtherSession`, `reload_test.cpp`, `warm_recovery_test.cpp` | Expected failures became checks | **As strict or stricter,** with the same faults, delays and bounds |
+
+These remain **open**:
+
+- Only unit tests cover the slow start and the hold for class moves, each side with a stub of the other. No test fails if a node does not pass
+  `share_start_time` to its workers, or reports a scan as complete too early. The former was checked once on real nodes.
+- `test_a_next_hop_without_bird_keeps_the_traffic_if_no_probe_returns` is an expected failure that may also pass.
