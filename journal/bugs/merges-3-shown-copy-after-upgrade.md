@@ -11,7 +11,8 @@
 **Fix:** A push says whether its file has `incomplete = true`, or is a copy from 0.1.0 (merges-4). Such a push leaves the
 origins unknown for the first file that is no copy. Further pushes of a copy change and remove servers as usual, because
 0.1.0's manual suggests maintaining one. Treating every push that lists all servers as a copy was rejected: on a site without
-edits, the first removal of a server would have no effect, however late.
+edits, the first removal of a server would have no effect, however late. [restarts-2](restarts-2-older-copy.md) limited this to
+copies that contain every unrecorded edit.
 
 **Cost:** One optional byte in the change log. A copy from which the operator deletes that key counts as the usual file.
 

@@ -64,18 +64,29 @@ size_t get_bitmap_size(const Spec& spec) {
   return (spec.servers.size() + spec.rules.size() + spec.modes.size() + 7) / 8;
 }
 
-ChangeLog decode_with_bitmap(ByteView encoded, uint64_t version, Bytes& origin_bitmap) {
+/// Each has one bit per item, for the member of Origin with the same name.
+struct OriginBitmaps {
+  explicit OriginBitmaps(size_t size) : is_edit(size), is_set_by_push(size) {}
+
+  Bytes is_edit;
+  Bytes is_set_by_push;
+};
+
+ChangeLog decode_with_bitmaps(ByteView encoded, uint64_t version, OriginBitmaps& bitmaps) {
   ChangeLog log{.policy_version = version,
                 .file_version = version,
                 .complete_after_version = version,
-                .has_unknown_origins = true};
+                .has_unknown_origins = true,
+                .unrecorded_version = version};
   if (encoded.empty() || encoded[0] != kChangeLogFormatVersion) return log;
   Decoder decoder(encoded.subspan(1));
-  decoder(log, origin_bitmap);
+  decoder(log, bitmaps.is_edit);
   log.has_unknown_origins = !log.has_policy_record();
   if (!decoder.is_at_end()) decoder(log.has_unknown_origins);
   if (!decoder.is_at_end()) decoder(log.was_copy_pushed, log.renames);
   if (!decoder.is_at_end()) decoder(log.added_hash_count);
+  log.unrecorded_version = log.has_unknown_origins ? log.complete_after_version : 1;
+  if (!decoder.is_at_end()) decoder(log.unrecorded_version, bitmaps.is_set_by_push);
   decoder.require_end();
   return log;
 }
@@ -144,6 +155,20 @@ void ChangeLog::remove_replaced_items(std::vector<uint64_t> hashes) {
   }
 }
 
+void ChangeLog::ensure_removals_recorded(std::span<const uint64_t> identities) {
+  absl::flat_hash_set<uint64_t> added_identities;
+  const std::vector<uint64_t> recorded = expand_identities(list_replaced_items());
+  for (const uint64_t identity : identities) {
+    if (std::ranges::binary_search(recorded, identity)) continue;
+    added_identities.insert(identity);
+    add_replaced_item(identity, {});
+  }
+  // Otherwise the other names of that server, which no edit has removed, would count as removed too.
+  std::erase_if(renames, [&](const ServerRename& rename) {
+    return added_identities.contains(rename.former_identity) || added_identities.contains(rename.latest_identity);
+  });
+}
+
 void ChangeLog::record_renames(std::span<const Server> previous_servers, std::span<const Server> servers) {
   if (!renames.empty()) {
     absl::flat_hash_set<uint64_t> listed_identities;  // A former name that is listed again is no alias.
@@ -185,6 +210,12 @@ std::vector<uint64_t> ChangeLog::list_replaced_items() const {
   return read_hashes({replaced_file_items, replaced_edit_items});
 }
 
+ReplacedItems ChangeLog::export_replaced_items() const {
+  ReplacedItems items{list_replaced_items(), has_unknown_origins, unrecorded_version};
+  if (!items.hashes.empty()) items.renames = renames;  // They only link recorded hashes.
+  return items;
+}
+
 uint64_t hash_item(const Server& server) { return hash_fields(server.address, server.name, server.policy); }
 
 uint64_t hash_item(const Rule& rule) { return hash_fields(rule, rule.expiry_time); }
@@ -200,13 +231,17 @@ uint64_t hash_identity(const ServerMode& mode) { return hash_fields(mode.address
 bool has_edit_records(const Spec& file) {
   bool has_edited_item = false;
   visit_origins(file, [&](size_t /*index*/, Origin origin) { has_edited_item |= origin.is_edit; });
-  return has_edited_item || !file.replaced_items.hashes.empty() || file.replaced_items.is_incomplete;
+  const ReplacedItems& items = file.replaced_items;
+  return has_edited_item || !items.hashes.empty() || items.is_incomplete || items.unrecorded_version > 1;
 }
 
 ChangeLog make_initial_log(const Spec& file) {
   ChangeLog log = decode_change_log({}, file.version);
   log.start_policy(file.version);
   log.has_unknown_origins = file.replaced_items.is_incomplete;
+  if (file.replaced_items.unrecorded_version > 1 || !log.has_unknown_origins)
+    log.unrecorded_version = std::min(file.replaced_items.unrecorded_version, file.version);
+  log.renames = file.replaced_items.renames;
   const std::vector<uint64_t>& hashes = file.replaced_items.hashes;
   for (size_t index = 0; index < hashes.size(); ++index) {
     log.add_replaced_item(hashes[index], {.is_edit = index >= ChangeLog::kReplacedHashCountMax});
@@ -215,24 +250,31 @@ ChangeLog make_initial_log(const Spec& file) {
 }
 
 Bytes encode_change_log(const ChangeLog& log, const Spec& spec) {
-  Bytes bitmap(get_bitmap_size(spec));
-  visit_origins(spec, [&](size_t index, Origin origin) { bitmap[index / 8] |= (origin.is_edit ? 1 : 0) << index % 8; });
-  return encode_fields(kChangeLogFormatVersion, log, bitmap, log.has_unknown_origins, log.was_copy_pushed, log.renames,
-                       log.added_hash_count);
+  OriginBitmaps bitmaps(get_bitmap_size(spec));
+  visit_origins(spec, [&](size_t index, Origin origin) {
+    bitmaps.is_edit[index / 8] |= (origin.is_edit ? 1 : 0) << index % 8;
+    bitmaps.is_set_by_push[index / 8] |= (origin.is_set_by_push ? 1 : 0) << index % 8;
+  });
+  return encode_fields(kChangeLogFormatVersion, log, bitmaps.is_edit, log.has_unknown_origins, log.was_copy_pushed,
+                       log.renames, log.added_hash_count, log.unrecorded_version, bitmaps.is_set_by_push);
 }
 
 ChangeLog decode_change_log(ByteView encoded, uint64_t version) {
-  Bytes bitmap;
-  return decode_with_bitmap(encoded, version, bitmap);
+  OriginBitmaps bitmaps(0);
+  return decode_with_bitmaps(encoded, version, bitmaps);
 }
 
 ChangeLog decode_change_log(ByteView encoded, Spec& spec) {
-  Bytes bitmap(get_bitmap_size(spec));
-  ChangeLog log = decode_with_bitmap(encoded, spec.version, bitmap);
-  if (bitmap.size() != get_bitmap_size(spec)) throw DecodeError("the change log belongs to another rule set");
-  visit_origins(spec,
-                [&](size_t index, Origin& origin) { origin.is_edit = (bitmap[index / 8] >> index % 8 & 1) != 0; });
-  spec.replaced_items = {log.list_replaced_items(), log.has_unknown_origins};
+  const size_t bitmap_size = get_bitmap_size(spec);
+  OriginBitmaps bitmaps(bitmap_size);
+  ChangeLog log = decode_with_bitmaps(encoded, spec.version, bitmaps);
+  if (bitmaps.is_edit.size() != bitmap_size || bitmaps.is_set_by_push.size() != bitmap_size)
+    throw DecodeError("the change log belongs to another rule set");
+  visit_origins(spec, [&](size_t index, Origin& origin) {
+    const auto get_bit = [&](const Bytes& bitmap) { return (bitmap[index / 8] >> index % 8 & 1) != 0; };
+    origin = {get_bit(bitmaps.is_edit), get_bit(bitmaps.is_set_by_push)};
+  });
+  spec.replaced_items = log.export_replaced_items();
   return log;
 }
 

@@ -29,14 +29,6 @@ struct ChangeRecord {
   bool operator==(const ChangeRecord&) const = default;
 };
 
-/// Two results of hash_identity for one server.
-struct ServerRename {
-  uint64_t former_identity = 0;
-  uint64_t latest_identity = 0;
-
-  bool operator==(const ServerRename&) const = default;
-};
-
 struct ChangeLog {
   /// By ChangeKind, so that frequent server edits displace no record of a push or a block.
   static constexpr std::array<size_t, 3> kRecordCountsMax{128, 1024, 256};
@@ -60,18 +52,20 @@ struct ChangeLog {
   bool was_copy_pushed = false;
   std::vector<ServerRename> renames;  ///< The last kReplacedItemCountMax, oldest first.
   uint64_t added_hash_count = 0;      ///< Of both lists, including the hashes that they no longer have.
+  /// The last version that was stored without a log, and so may be an unrecorded edit. No edit makes version 1.
+  uint64_t unrecorded_version = 1;
 
   void add_record(ChangeRecord record);
   void add_replaced_item(uint64_t hash, Origin origin);
   /// Forgets `hashes`, of items that a push has replaced or removed after any edit.
   void remove_replaced_items(std::vector<uint64_t> hashes);
+  /// Records each of the unlisted `identities` as removed by an edit, unless it already counts as such.
+  void ensure_removals_recorded(std::span<const uint64_t> identities);
   /// Records the renames of a change. Both lists are sorted, and have all servers at the addresses that it touches.
   void record_renames(std::span<const Server> previous_servers, std::span<const Server> servers);
   /// Returns `hashes`, sorted, with all identities of each renamed server that has one among them.
   std::vector<uint64_t> expand_identities(std::vector<uint64_t> hashes) const;
   bool has_policy_record() const;
-  /// Returns whether edits may have changed or removed a file's servers without a record.
-  bool may_lack_edits() const { return policy_version > 1 && has_unknown_origins; }
   bool may_have_change_after(uint64_t version, ChangeKind kind) const;
   /// Returns whether the lists still have every removal since `version`, whose log was `earlier`.
   bool has_all_removals_after(uint64_t version, const ChangeLog& earlier) const;
@@ -82,6 +76,8 @@ struct ChangeLog {
   uint64_t find_rollback_version_min(bool includes_servers) const;
   /// Returns the hashes of both lists, sorted.
   std::vector<uint64_t> list_replaced_items() const;
+  /// Returns what a backup needs of this log.
+  ReplacedItems export_replaced_items() const;
 
   bool operator==(const ChangeLog&) const = default;
 };

@@ -14,7 +14,7 @@ static bool is_known(ChangeStatus value) { return value <= ChangeStatus::kUnknow
 
 static void visit_fields(auto& codec, Is<Push> auto& push) {
   codec(push.encoded_spec, push.server_choice, push.is_rollback, push.undone_policy_version, push.encoded_log,
-        push.has_unknown_origins);
+        push.has_unknown_origins, push.unrecorded_version);
 }
 static void visit_fields(auto& codec, Is<OmittedSettings> auto& omitted) {
   codec(omitted.is_name_omitted, omitted.are_limits_omitted);

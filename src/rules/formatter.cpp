@@ -153,11 +153,19 @@ std::string format_edited_items(const Spec& spec) {
   const auto identify_server = [&](const Server& server) {
     return get_address(server) + (find_servers(spec, server.address).size() > 1 ? " " + server.name : "");
   };
-  const bool is_incomplete = spec.replaced_items.is_incomplete && !spec.servers.empty();
-  const std::string text = (is_incomplete ? "incomplete = true\n" : "") +
-                           format_key("servers", spec.servers, identify_server) +
-                           format_key("rules", spec.rules, [](const Rule& rule) { return rule.name; }) +
-                           format_key("modes", spec.modes, get_address) + format_list_key("replaced", hash_literals);
+  const auto format_rename = [](const ServerRename& rename) {
+    return fmt::format("{}:{}", rename.former_identity, rename.latest_identity);
+  };
+  const ReplacedItems& replaced = spec.replaced_items;
+  const bool has_unrecorded_version = replaced.unrecorded_version > 1;
+  const bool is_incomplete = replaced.is_incomplete && (has_unrecorded_version || !spec.servers.empty());
+  const std::string text =
+      (is_incomplete ? "incomplete = true\n" : "") +
+      (has_unrecorded_version ? fmt::format("unrecorded_version = {}\n", replaced.unrecorded_version) : "") +
+      format_key("servers", spec.servers, identify_server) +
+      format_key("rules", spec.rules, [](const Rule& rule) { return rule.name; }) +
+      format_key("modes", spec.modes, get_address) + format_list_key("replaced", hash_literals) +
+      format_list_key("renamed", format_elements(replaced.renames, format_rename));
   return text.empty() ? "" : "\n[edited]\n" + text;
 }
 

@@ -260,11 +260,20 @@ void read_origins(const TomlTable& table, Spec& spec) {
         edited_servers.contains({server.address, ""}) || edited_servers.contains({server.address, server.name});
   }
   spec.replaced_items.is_incomplete = table.get_boolean("incomplete", spec.replaced_items.is_incomplete);
+  if (table.contains("unrecorded_version"))
+    spec.replaced_items.unrecorded_version = table.get_integer<uint64_t>("unrecorded_version", 1, kVersionMax);
   mark_items("rules", spec.rules, parse_name, &Rule::name);
   mark_items("modes", spec.modes, parse_address, &ServerMode::address);
   const auto parse_hash = [](std::string_view text) { return parse_unsigned(text, 0, UINT64_MAX, "the hash"); };
   for (const TomlValue& value : table.get_list("replaced"))
     spec.replaced_items.hashes.push_back(value.parse_with(parse_hash));
+  for (const TomlValue& value : table.get_list("renamed")) {
+    spec.replaced_items.renames.push_back(value.parse_with([&](std::string_view text) {
+      const size_t separator = text.find(':');
+      if (separator == std::string_view::npos) throw Error("{} is not of the form HASH:HASH", quote_value(text));
+      return ServerRename{parse_hash(text.substr(0, separator)), parse_hash(text.substr(separator + 1))};
+    }));
+  }
 }
 
 /// Returns whether the file states exactly the limits of format 1, as `rules show` of release 0.1.0 prints them.

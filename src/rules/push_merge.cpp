@@ -47,6 +47,11 @@ struct MergeContext {
   bool may_have_later_edits = false;  ///< Without hashes, of this kind of item, after the restored version.
 };
 
+/// Returns the origin of an item that a file or a restored version has as it is now.
+Origin merge_origins(Origin current, Origin file, bool is_rollback) {
+  return current.is_edit && !(is_rollback && current.is_set_by_push) ? current : file;
+}
+
 /// Replaces `items`, which are the file's, by the merged ones. The file's order stays, and kept items follow.
 template <typename Item>
 void merge_items(const std::vector<Item>& current, const MergeContext& context, std::string_view kind,
@@ -98,7 +103,7 @@ void merge_items(const std::vector<Item>& current, const MergeContext& context, 
       is_in_file[index] = true;
       if (hash_identity(current[index]) == hash_identity(item)) is_replaced[index] = true;
     }
-    item.origin.is_edit |= is_current && current[conflicts[0]].origin.is_edit;
+    if (is_current) item.origin = merge_origins(current[conflicts[0]].origin, item.origin, context.is_rollback);
     items.push_back(std::move(item));
   }
   for (size_t index = 0; index < current.size(); ++index) {
@@ -134,17 +139,28 @@ bool is_rollback_to_predecessor(const ChangeLog& log, const Push& push) {
          (push.undone_policy_version || decode_header(push.encoded_spec).version + 1 == log.policy_version);
 }
 
-/// Returns whether the servers may differ from the file of `push` by unrecorded edits. A copy that was pushed contains
-/// those edits, so they are missing only in a file that is no such copy.
-bool are_origins_unknown(const ChangeLog& log, const Push& push) {
-  if (log.was_copy_pushed && (push.has_unknown_origins || push.is_rollback)) return false;
-  return log.has_unknown_origins && !is_rollback_to_predecessor(log, push);
+/// Returns whether `push` is a copy of `rules show` that is not known to contain the last unrecorded edit.
+bool is_outdated_copy(const ChangeLog& log, const Push& push) {
+  return push.has_unknown_origins && log.unrecorded_version > 1 && push.unrecorded_version != log.unrecorded_version;
+}
+
+/// Returns whether the servers may differ from the file of `push` by unrecorded edits. An earlier version or an
+/// outdated copy lacks them, whatever was pushed since. Any other file is compared once: the first copy, and the first
+/// file that is no copy.
+bool may_predate_unrecorded_edits(const ChangeLog& log, const Push& push) {
+  if (push.is_rollback)
+    return decode_header(push.encoded_spec).version < log.unrecorded_version && !is_rollback_to_predecessor(log, push);
+  return is_outdated_copy(log, push) || (log.has_unknown_origins && !(push.has_unknown_origins && log.was_copy_pushed));
 }
 
 }  // namespace
 
+bool may_lack_unrecorded_edits(const ChangeLog& log, const Push& push) {
+  return log.unrecorded_version > 1 && may_predate_unrecorded_edits(log, push);
+}
+
 bool may_undo_unrecorded_edits(const ChangeLog& log, const Push& push) {
-  return push.server_choice == ServerChoice::kMerge && log.may_lack_edits() && are_origins_unknown(log, push);
+  return push.server_choice == ServerChoice::kMerge && may_lack_unrecorded_edits(log, push);
 }
 
 std::vector<Server> list_missing_servers(std::span<const Server> servers, const Spec& spec) {
@@ -173,17 +189,24 @@ Spec merge_push(const Spec& current, const ChangeLog& log, Spec file, const Push
   MergeContext context{log.expand_identities(log.list_replaced_items()), push.is_rollback,
                        may_lack_removals && log.may_have_change_after(file_version, ChangeKind::kServers)};
   if (push.server_choice == ServerChoice::kMerge) {
-    const bool may_remove_servers = !are_origins_unknown(log, push);
+    const bool may_remove_servers = !log.has_unknown_origins || !may_predate_unrecorded_edits(log, push);
+    if (is_outdated_copy(log, push) && !file.servers.empty()) {
+      notes.emplace_back(
+          "The file is a copy that may lack edits made under release 0.1.0. To change its servers without "
+          "`--confirm`, or to remove them, continue from a new `seawall rules show`");
+    }
     const std::vector<Server> servers =
         may_remove_servers ? current.servers : mark_unlisted_servers(current.servers, file, notes);
     merge_items(servers, context, "Servers", file.servers, notes);
   } else if (push.server_choice == ServerChoice::kKeep) {
     file.servers = current.servers;
-    for (Server& server : file.servers) server.origin.is_edit = true;
+    for (Server& server : file.servers) {
+      if (!server.origin.is_edit) server.origin = {.is_edit = true, .is_set_by_push = true};
+    }
   } else {
     for (Server& server : file.servers) {
       for (const Server& listed : find_servers(current, server.address)) {
-        server.origin.is_edit |= listed.origin.is_edit && listed == server;
+        if (listed == server) server.origin = merge_origins(listed.origin, server.origin, push.is_rollback);
       }
     }
   }

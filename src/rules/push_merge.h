@@ -19,6 +19,8 @@ namespace seawall::rules {
 Spec merge_push(const Spec& current, const ChangeLog& log, Spec file, const Push& push,
                 std::vector<std::string>& notes);
 
+/// Returns whether the file or the restored version of `push` may lack edits that release 0.1.0 made.
+bool may_lack_unrecorded_edits(const ChangeLog& log, const Push& push);
 /// Returns whether merge_push cannot tell a server that the file changes from one that an edit has changed.
 bool may_undo_unrecorded_edits(const ChangeLog& log, const Push& push);
 /// Returns those of `servers` that `spec` does not list with the same settings.

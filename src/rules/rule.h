@@ -87,6 +87,7 @@ struct RateLimit {
 /// meaning: comparisons and the encoded rule set ignore it.
 struct Origin {
   bool is_edit = false;
+  bool is_set_by_push = false;  ///< Only `--servers keep` has set `is_edit`, so a rollback may clear it.
 
   bool operator==(const Origin& /*other*/) const { return true; }
 };

@@ -84,6 +84,16 @@ std::vector<uint64_t> hash_displaced_items(const Spec& current, const Spec& merg
   return hashes;
 }
 
+/// Returns the identities of those of `servers` that `spec` lists in no form.
+std::vector<uint64_t> hash_absent_identities(std::span<const Server> servers, const Spec& spec) {
+  std::vector<uint64_t> identities;
+  for (const Server& server : servers) {
+    if (std::ranges::count(find_servers(spec, server.address), server.name, &Server::name) == 0)
+      identities.push_back(hash_identity(server));
+  }
+  return identities;
+}
+
 /// Returns whether `merged` adds an item to `current` that an edit had replaced or removed.
 bool has_restored_item(const Spec& current, const Spec& merged, const ChangeLog& log) {
   const std::vector<uint64_t> recorded = log.expand_identities(log.list_replaced_items());
@@ -199,10 +209,7 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
     if (has_expired(rule, attempt.record.time)) attempt.result.notes.push_back("Rule already expired: " + rule.name);
   }
   std::erase_if(file.rules, [&](const Rule& rule) { return has_expired(rule, attempt.record.time); });
-  // No later push may take these for new entries, because they may be the states that unrecorded edits replaced.
-  const std::vector<Server> ignored_servers = push.server_choice == ServerChoice::kKeep && log_.may_lack_edits()
-                                                  ? list_missing_servers(file.servers, spec_)
-                                                  : std::vector<Server>();
+  const std::vector<Server> unlisted_servers = list_missing_servers(file.servers, spec_);
   Spec merged = merge_push(spec_, log_, std::move(file), push, attempt.result.notes);
   const bool is_stale = !push.is_rollback && file_version <= log_.policy_version;
   if (is_stale) keep_shipped_profiles(spec_, merged);
@@ -234,17 +241,20 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
   std::erase_if(displaced_hashes, [&](uint64_t hash) { return std::ranges::binary_search(restored_hashes, hash); });
   log_.remove_replaced_items(std::move(displaced_hashes));
   log_.record_renames(spec_.servers, merged.servers);
+  if (push.server_choice == ServerChoice::kKeep && may_lack_unrecorded_edits(log_, push)) {
+    // No later push may take these for new entries, because they may be the states that unrecorded edits replaced.
+    for (const Server& server : unlisted_servers) log_.add_replaced_item(hash_item(server), {});
+    for (const uint64_t hash : hash_absent_identities(unlisted_servers, merged)) log_.add_replaced_item(hash, {});
+  } else if (push.server_choice == ServerChoice::kMerge && !push.is_rollback) {
+    // A repetition must ignore the same servers, even if this push has changed the one that replaced them.
+    log_.ensure_removals_recorded(hash_absent_identities(unlisted_servers, merged));
+  }
   if (!push.is_rollback) {
     log_.has_unknown_origins &= push.has_unknown_origins;
     log_.was_copy_pushed = log_.has_unknown_origins;
   } else if (push.server_choice != ServerChoice::kKeep) {  // Otherwise it compares the servers with no file.
     log_.has_unknown_origins = restored_log.has_unknown_origins;
     log_.was_copy_pushed = restored_log.was_copy_pushed;
-  }
-  for (const Server& server : ignored_servers) {
-    log_.add_replaced_item(hash_item(server), {});
-    if (std::ranges::count(find_servers(spec_, server.address), server.name, &Server::name) == 0)
-      log_.add_replaced_item(hash_identity(server), {});
   }
   ChangeRecord& record = attempt.record;
   const std::vector<Change> changes = diff_specs(spec_, merged);

@@ -28,6 +28,7 @@ class RuleEditor {
   void record_initial_file() {
     spec_.replaced_items = {.is_incomplete = spec_.version > 1};
     log_ = make_initial_log(spec_);
+    spec_.replaced_items = log_.export_replaced_items();
   }
 
   const Spec& get_spec() const { return spec_; }

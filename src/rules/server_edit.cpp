@@ -94,7 +94,7 @@ class Planner {
 
   void add_server(Server server) {
     server.policy = normalize_policy(server.policy);
-    server.origin.is_edit = true;
+    server.origin = {.is_edit = true};
     validator_.validate_server_address(server.address);
     if (!added_keys_.emplace(server.address, parse_free_text(server.name)).second)
       throw Error("the server {} is added twice; remove one", describe_server(server));
@@ -117,7 +117,7 @@ class Planner {
       }
       *existing = std::move(server);
     } else {
-      existing->origin.is_edit = true;  // Otherwise a push without this server would undo the edit.
+      existing->origin = {.is_edit = true};  // Otherwise a push without this server would undo the edit.
     }
   }
 
@@ -132,7 +132,8 @@ class Planner {
     for (const Server& server : listed) {
       const auto counterpart = std::ranges::find(servers, server.name, &Server::name);
       if (counterpart != servers.end() && *counterpart == server &&
-          counterpart->origin.is_edit == server.origin.is_edit) {
+          counterpart->origin.is_edit == server.origin.is_edit &&
+          counterpart->origin.is_set_by_push == server.origin.is_set_by_push) {
         ++kept_count;
         continue;
       }

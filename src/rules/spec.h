@@ -107,10 +107,20 @@ struct ServerMode {
   bool operator==(const ServerMode&) const = default;
 };
 
+/// Two results of hash_identity for one server.
+struct ServerRename {
+  uint64_t former_identity = 0;
+  uint64_t latest_identity = 0;
+
+  bool operator==(const ServerRename&) const = default;
+};
+
 /// Carries ChangeLog::replaced_file_items through a backup. Like an Origin, it is no part of the content.
 struct ReplacedItems {
   std::vector<uint64_t> hashes;
-  bool is_incomplete = false;  ///< See ChangeLog::has_unknown_origins.
+  bool is_incomplete = false;       ///< See ChangeLog::has_unknown_origins.
+  uint64_t unrecorded_version = 1;  ///< See ChangeLog::unrecorded_version.
+  std::vector<ServerRename> renames;
 
   bool operator==(const ReplacedItems& /*other*/) const { return true; }
 };

@@ -1,5 +1,6 @@
 """Pushes and rollbacks of rule sets that were stored without their change log, as release 0.1.0 stores them."""
 
+import re
 from collections.abc import Callable
 from pathlib import Path
 
@@ -83,6 +84,47 @@ def test_origins_stay_unknown_after_a_push_of_the_shown_rules(site: LocalCluster
     site.run("rules", "push", copy_path)
     site.run("rules", "push", write_rules(site, 4, []))
     assert get_server_addresses(site) == SERVERS[:1]
+
+
+def write_shown_rules(cluster: LocalCluster, version: int, *show_arguments: object) -> Path:
+    path = cluster.directory / "copy.toml"
+    shown = cluster.run("rules", "show", *show_arguments).stdout
+    path.write_text(re.sub(r"(?m)^version = \d+", f"version = {version}", shown))
+    return path
+
+
+@pytest.mark.parametrize("command", ["rollback", "push"])
+def test_an_older_version_undoes_no_unrecorded_edit_after_a_push_of_the_shown_rules(
+    site: LocalCluster, command: str
+) -> None:
+    change_rules(site, "push", write_rules(site, 2, SERVERS[:1]))
+    change_rules(site, "add-server", SERVERS[1], "udp/1")
+    restart_without_change_logs(site)
+    site.run("rules", "push", write_shown_rules(site, 4))
+    site.run("rules", command, 2 if command == "rollback" else write_shown_rules(site, 5, 2))
+    assert get_server_addresses(site) == SERVERS[:2]
+
+
+def test_a_copy_with_all_unrecorded_edits_removes_its_servers(site: LocalCluster) -> None:
+    change_rules(site, "add-server", SERVERS[0], "udp/1")
+    restart_without_change_logs(site)
+    site.run("rules", "push", write_shown_rules(site, 3))
+    path = write_shown_rules(site, 4)
+    path.write_text(path.read_text().replace(SERVERS[0], SERVERS[1]))
+    site.run("rules", "push", path)
+    assert get_server_addresses(site) == SERVERS[1:2]
+
+
+def test_an_older_version_restores_a_removed_server_only_with_confirmation(site: LocalCluster) -> None:
+    change_rules(site, "push", write_rules(site, 2, SERVERS[:2]))
+    change_rules(site, "remove-server", SERVERS[1])
+    restart_without_change_logs(site)
+    site.run("rules", "push", write_rules(site, 4, SERVERS[:1]))
+
+    for arguments in (("rollback", 2), ("push", write_shown_rules(site, 5, 2))):
+        assert f"as they are): {SERVERS[1]}\n" in site.run("rules", *arguments, expected_exit_code=1).stderr
+    site.run("rules", "rollback", 2, "--confirm")
+    assert get_server_addresses(site) == SERVERS[:2]
 
 
 @pytest.mark.parametrize("is_released_backup", [True, False])

@@ -80,7 +80,8 @@ const AdminClient& RulesClient::select_node() {
 }
 
 HttpQuery RulesClient::make_push_query(const rules::Spec& spec) {
-  return spec.replaced_items.is_incomplete && has_editor() ? HttpQuery{{"incomplete", "1"}} : HttpQuery{};
+  if (!spec.replaced_items.is_incomplete || !has_editor()) return {};
+  return {{"incomplete", "1"}, {"unrecorded_version", std::to_string(spec.replaced_items.unrecorded_version)}};
 }
 
 rules::Spec RulesClient::fetch_active_spec() { return download_spec(select_node(), {}); }

@@ -71,6 +71,8 @@ Operation read_push(AdminApi& /*api*/, const HttpRequest& request, json& /*reply
       rules::is_encoded(body) ? rules::decode(body) : rules::parse_rules(request.body, "request body");
   rules::Push push{rules::encode(spec), read_server_choice(request)};
   push.has_unknown_origins = spec.replaced_items.is_incomplete || request.get_integer("incomplete", 0) != 0;
+  push.unrecorded_version =
+      find_integer_parameter(request, "unrecorded_version").value_or(spec.replaced_items.unrecorded_version);
   if (rules::has_edit_records(spec)) push.encoded_log = rules::encode_change_log(rules::make_initial_log(spec), spec);
   return push;
 }
@@ -183,8 +185,8 @@ void add_rules_endpoints(AdminApi& api) {
   const auto changer = std::make_shared<RuleChanger>(api);
   const auto change_count = std::make_shared<std::atomic<size_t>>();
   for (const ChangeRoute& route :
-       std::vector<ChangeRoute>{{"/v1/rules", read_push, {"servers", "incomplete"}},
-                                {"/v1/rules/dry-run", read_push, {"servers", "incomplete"}, true},
+       std::vector<ChangeRoute>{{"/v1/rules", read_push, {"servers", "incomplete", "unrecorded_version"}},
+                                {"/v1/rules/dry-run", read_push, {"servers", "incomplete", "unrecorded_version"}, true},
                                 {"/v1/rules/rollback", read_rollback, {"version", "servers"}},
                                 {"/v1/rules/servers", read_server_edit},
                                 {"/v1/rules/block", read_block, {"source", "server", "for"}},

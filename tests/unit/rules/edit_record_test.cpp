@@ -56,7 +56,9 @@ class EditRecordTest : public testing::Test {
     Spec copy = parse_rules(format_rules(editor.get_spec()), "copy");
     ++copy.version;
     copy.servers = std::move(servers);
-    return apply_operation(Push{.encoded_spec = encode(copy), .has_unknown_origins = copy.replaced_items.is_incomplete})
+    return apply_operation(Push{.encoded_spec = encode(copy),
+                                .has_unknown_origins = copy.replaced_items.is_incomplete,
+                                .unrecorded_version = copy.replaced_items.unrecorded_version})
         .error;
   }
   /// Returns a rollback to the current version.
@@ -248,6 +250,43 @@ TEST_F(EditRecordTest, RollbackRestoresAnEditedServerWhenTheRecordIsFull) {
   put_servers({bob});
   ASSERT_EQ(apply_operation(rollback).error, "");
   EXPECT_THAT(get_servers(), ElementsAre(alice, bob));
+}
+
+TEST_F(EditRecordTest, PushBesideARenamedServerCanBeRepeated) {
+  start_cluster({alice});
+  put_servers({make_server(1, "renamed", 1)});
+  const Push push{encode(make_spec(3, {alice, make_server(1, "renamed", 2)}))};
+  ASSERT_EQ(apply_operation(push).error, "");
+  EXPECT_EQ(apply_operation(push).status, ChangeStatus::kUnchanged);
+  ASSERT_EQ(push_servers({alice, make_server(1, "renamed", 2)}), "");
+  EXPECT_THAT(get_servers(), ElementsAre(make_server(1, "renamed", 2)));
+
+  const Push rollback = make_rollback();
+  ASSERT_EQ(push_servers({alice}), "");
+  ASSERT_EQ(apply_operation(rollback).error, "");
+  EXPECT_THAT(get_servers(), ElementsAre(make_server(1, "renamed", 2)));
+}
+
+TEST_F(EditRecordTest, BackupHasTheRenames) {
+  start_cluster({alice});
+  put_servers({make_server(1, "renamed", 1)});
+  reopen_editor();
+  const Spec backup = parse_rules(format_rules(editor.get_spec()), "backup");
+  editor = RuleEditor(backup, encode_change_log(make_initial_log(backup), backup));
+  ASSERT_EQ(push_servers({make_server(1, "renamed", 2)}), "");
+  ASSERT_EQ(push_servers({}), "");
+  ASSERT_EQ(push_servers({alice}), "");
+  EXPECT_THAT(get_servers(), ElementsAre(alice));
+}
+
+TEST_F(EditRecordTest, RollbackOfAPushThatKeptTheServersReturnsThemToTheFile) {
+  start_cluster({alice, bob});
+  const Push rollback = make_rollback();
+  ASSERT_EQ(apply_operation(Push{encode(make_spec(2, {})), ServerChoice::kKeep}).error, "");
+  put_servers({bob});
+  ASSERT_EQ(apply_operation(rollback).error, "");
+  ASSERT_EQ(push_servers({}), "");
+  EXPECT_THAT(get_servers(), ElementsAre(bob));
 }
 
 TEST_F(EditRecordTest, FirstAttemptOfAnEditSurvivesAChangeWithoutALog) {

@@ -7,6 +7,7 @@
 #include "rules/codec.h"
 #include "rules/formatter.h"
 #include "rules/parser.h"
+#include "rules/push_merge.h"
 #include "rules/rule_editor.h"
 #include "rules/syntax.h"
 
@@ -70,8 +71,33 @@ RuleEditor restore_backup(const Spec& shown) {
   return {decode(encode(file)), encode_change_log(make_initial_log(file), file)};
 }
 
+Spec make_policy() { return parse_rules("version = 1\nprotected = [{prefix = '192.0.2.0/24'}]", "test"); }
+
+/// Reopens `editor` afterwards, as after a change of the primary.
+ChangeResult apply_change(RuleEditor& editor, Operation operation) {
+  const uint64_t version = editor.get_spec().version;
+  ChangeResult result = editor.apply_request({draw_request_id(), version, "", {}, false, std::move(operation)}, 0);
+  editor = RuleEditor(decode(encode(editor.get_spec())), encode_change_log(editor.get_log(), editor.get_spec()));
+  return result;
+}
+
+/// Returns a rollback to the current version of `editor`.
+Push make_rollback(const RuleEditor& editor) {
+  return {.encoded_spec = encode(editor.get_spec()),
+          .is_rollback = true,
+          .encoded_log = encode_change_log(editor.get_log(), editor.get_spec())};
+}
+
+/// Includes the origins.
+std::string describe_servers(const RuleEditor& editor) {
+  std::string text;
+  for (const Server& server : editor.get_spec().servers)
+    text += format_server_section(server, true).text + (server.origin.is_edit ? "edited\n" : "");
+  return text;
+}
+
 TEST(PushMerge, MatchesTheModel) {
-  const Spec policy = parse_rules("version = 1\nprotected = [{prefix = '192.0.2.0/24'}]", "test");
+  const Spec policy = make_policy();
   for (unsigned seed = 0; seed < 100; ++seed) {
     std::mt19937 random(seed);
     RuleEditor editor = restore_backup(policy);
@@ -105,6 +131,10 @@ TEST(PushMerge, MatchesTheModel) {
         const ServerChoice choice = kind == 6 ? ServerChoice::kReplace : ServerChoice::kMerge;
         const Push rollback{
             .encoded_spec = encode(editor.get_spec()), .is_rollback = true, .encoded_log = encode_log()};
+        RuleEditor kept = editor;
+        ASSERT_EQ(apply_change(kept, Push{encode(file), ServerChoice::kKeep}).error, "");
+        ASSERT_EQ(apply_change(kept, rollback).error, "");
+        ASSERT_EQ(describe_servers(kept), describe_servers(editor)) << "seed " << seed << ", step " << step;
         apply_operation(Push{encode(file), choice});
         const RuleEditor after_push = editor;
         apply_operation(rollback);
@@ -113,6 +143,99 @@ TEST(PushMerge, MatchesTheModel) {
         model.apply_push(ports, choice);
       }
       ASSERT_EQ(editor.get_spec().servers, make_servers(model.ports)) << "seed " << seed << ", step " << step;
+    }
+  }
+}
+
+// Servers of three names compete for the ports of one address, so edits and pushes rename them.
+TEST(PushMerge, RepeatsUndoesAndRestoresAnyPushBesideRenames) {
+  const Spec policy = make_policy();
+  for (unsigned seed = 0; seed < 60; ++seed) {
+    std::mt19937 random(seed);
+    const auto draw_server = [&] {
+      return Server{Address::from_ipv4(0xc000'0201), fmt::format("server {}", random() % 3),
+                    Policy{.services = {parse_service(fmt::format("udp/{}", 1 + random() % kPortCount))}}};
+    };
+    RuleEditor editor = restore_backup(policy);
+    RuleEditor restored = editor;
+    for (int step = 0; step < 30; ++step) {
+      SCOPED_TRACE(fmt::format("seed {}, step {}", seed, step));
+      if (random() % 4 == 0) restored = restore_backup(editor.get_spec());
+      Operation operation = ServerEdit{.added_servers = {draw_server()}, .replaces_existing = true};
+      const uint32_t kind = random() % 6;
+      if (kind == 0) operation = ServerEdit{.removed_servers = {draw_server().name}};
+      if (kind >= 3) {
+        Spec file = policy;
+        file.version = editor.get_spec().version + 1;
+        for (uint32_t count = random() % 4; count > 0; --count) {
+          const Server server = draw_server();
+          if (std::ranges::none_of(file.servers, std::bind_front(is_conflicting, server)))
+            file.servers.push_back(server);
+        }
+        normalize_spec(file);
+        operation = Push{encode(file)};
+      }
+      const RuleEditor before = editor;
+      const ChangeStatus status = apply_change(editor, operation).status;
+      ASSERT_EQ(apply_change(restored, operation).status, status);
+      ASSERT_EQ(describe_servers(restored), describe_servers(editor));
+      if (kind < 3 || status != ChangeStatus::kApplied) continue;
+      RuleEditor after = editor;
+      ASSERT_EQ(apply_change(after, operation).status, ChangeStatus::kUnchanged);
+      ASSERT_EQ(apply_change(after, make_rollback(before)).error, "");
+      ASSERT_EQ(describe_servers(after), describe_servers(before));
+    }
+  }
+}
+
+/// Returns a push of the output of `rules show` for `shown`.
+Push make_copy_push(const Spec& shown, uint64_t version) {
+  Spec copy = parse_rules(format_rules(shown), "copy");
+  copy.version = version;
+  return {.encoded_spec = encode(copy),
+          .has_unknown_origins = copy.replaced_items.is_incomplete,
+          .unrecorded_version = copy.replaced_items.unrecorded_version};
+}
+
+TEST(PushMerge, NoOlderVersionUndoesAnUnrecordedEditUnconfirmed) {
+  const Spec policy = make_policy();
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    std::mt19937 random(seed);
+    std::vector<RuleEditor> released_versions;
+    PortsByIndex ports;
+    for (Spec spec = policy; spec.version <= 6; ++spec.version) {
+      ports[random() % kServerCount] = random() % kPortCount;
+      if (random() % 2 == 0) ports.erase(random() % kServerCount);
+      spec.servers = make_servers(ports);
+      released_versions.emplace_back(spec, ByteView());
+    }
+    released_versions[0].record_initial_file();
+    RuleEditor editor = released_versions.back();
+    for (int step = 0; step < 10; ++step) {
+      SCOPED_TRACE(fmt::format("seed {}, step {}", seed, step));
+      const Spec before = editor.get_spec();
+      const uint32_t kind = random() % 7;
+      if (kind == 0) {
+        editor = restore_backup(before);
+      } else if (kind < 3) {
+        Push push = make_copy_push(before, before.version + 1);
+        push.has_unknown_origins &= kind == 1;  // Otherwise it is a maintained file with the same servers.
+        ASSERT_EQ(apply_change(editor, push).error, "");
+      } else if (kind == 3) {
+        const std::vector<Server> servers = make_servers({{random() % kServerCount, random() % kPortCount}});
+        ASSERT_EQ(apply_change(editor, ServerEdit{.added_servers = servers, .replaces_existing = true}).error, "");
+      } else {
+        // A rollback to version 5 may undo the last change entirely, and version 1 is shown as a plain file.
+        const RuleEditor& older = released_versions[kind == 4 ? random() % 4 : 1 + random() % 4];
+        Push push = kind == 4 ? make_rollback(older) : make_copy_push(older.get_spec(), before.version + 1);
+        if (kind == 6) push.unrecorded_version = 1;  // Release 0.1.0 printed the copy.
+        const RuleEditor previous = editor;
+        apply_change(editor, push);
+        ASSERT_TRUE(list_missing_servers(before.servers, editor.get_spec()).empty());
+        if (list_missing_servers(editor.get_spec().servers, before).empty()) continue;
+        ASSERT_TRUE(may_undo_unrecorded_edits(previous.get_log(), push));  // The node then consults its history.
+        editor = previous;
+      }
     }
   }
 }
