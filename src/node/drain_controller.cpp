@@ -17,6 +17,8 @@ constexpr std::chrono::milliseconds kStrayPacketInterval{750};
 constexpr std::chrono::milliseconds kOverdueQuietInterval{2000};
 constexpr std::chrono::milliseconds kRouterPollInterval{5};
 constexpr std::chrono::milliseconds kClusterStopTimeout{250};
+constexpr std::string_view kFailedReplacementMessage =
+    "a router has no other filter left, so this one has returned to service; wait until another is ready";
 
 replication::RouterSet find_retired_routers(const WorkerContext& context) {
   replication::RouterSet retired = 0;
@@ -58,11 +60,17 @@ void DrainController::resume_node() {
 void DrainController::resume_if_needed() {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock || !is_drained_ || is_forced_ || is_stopped_) return;
+  if (!resume_if_replacements_failed()) update_standby();
+}
+
+bool DrainController::resume_if_replacements_failed() {
+  if (node_.role != Role::kFilter || !withdrawal_time_ || is_forced_) return false;
   bool is_needed = false;
   host_.submit_task([&](Replica& replica, Instant /*now*/) { is_needed = replica.have_replacements_failed(); }).get();
-  if (!is_needed) return update_standby();
+  if (!is_needed) return false;
   spdlog::warn("ending the drain, because all other filters have failed");
   return_to_service();
+  return true;
 }
 
 void DrainController::update_standby() {
@@ -111,6 +119,14 @@ std::future<RequestResult> DrainController::start_drain(bool is_forced) {
       [is_forced](Replica& replica, RequestId request, Instant now) { replica.start_drain(request, is_forced, now); });
 }
 
+RequestResult DrainController::request_approval(bool is_forced) {
+  std::future<RequestResult> approval = start_drain(is_forced);
+  while (approval.wait_for(kRouterPollInterval) != std::future_status::ready) {
+    if (resume_if_replacements_failed()) return {RequestOutcome::kRefused, std::string(kFailedReplacementMessage)};
+  }
+  return approval.get();
+}
+
 RequestResult DrainController::withdraw_from_routers(bool is_forced, const std::function<bool()>& is_spare) {
   if (is_stopped_) return {};
   is_forced_ |= is_forced;
@@ -124,8 +140,9 @@ RequestResult DrainController::withdraw_from_routers(bool is_forced, const std::
   // unless a router has used it as a standby.
   const bool is_used_standby = is_standby_ && plane_.count_session_packets() != drained_packet_count_;
   const bool was_approved = is_drained_ && !node_.is_voter && !is_used_standby;
-  RequestResult result = start_drain(is_forced_ || (was_approved && node_.role != Role::kFilter)).get();
-  if (result.outcome == RequestOutcome::kUnavailable && (was_approved || (is_spare && is_spare()))) {
+  RequestResult result = request_approval(is_forced_ || (was_approved && node_.role != Role::kFilter));
+  const bool has_primary = result.outcome != RequestOutcome::kUnavailable;
+  if (!has_primary && (was_approved || (is_spare && is_spare()))) {
     result = start_drain(/*is_forced=*/true).get();
   }
   if (result.outcome != RequestOutcome::kSucceeded) {
@@ -143,7 +160,17 @@ RequestResult DrainController::withdraw_from_routers(bool is_forced, const std::
   withdrawal_time_ = withdrawal_time;
   workers_.set_withdrawn(true);
   bfd_.notify_health_change();
-  if (wait_for_routers(withdrawal_time, must_be_quiet)) {
+  const RouterWaitResult wait_result = wait_for_routers(withdrawal_time, must_be_quiet);
+  if (wait_result == RouterWaitResult::kResumed) {
+    return {RequestOutcome::kRefused, std::string(kFailedReplacementMessage)};
+  }
+  if (wait_result == RouterWaitResult::kMoved) {
+    // The wait can be shorter than ReplacementMonitor's detection time, so the primary checks the replacements again.
+    RequestResult confirmation = must_be_quiet && has_primary ? request_approval(/*is_forced=*/false) : result;
+    if (confirmation.outcome == RequestOutcome::kRefused) {
+      return_to_service();
+      return confirmation;
+    }
     spdlog::info("drained: the routers have moved");
   } else if (must_be_quiet) {
     return {RequestOutcome::kRefused, std::string(kUnmovedRouterMessage)};
@@ -155,7 +182,7 @@ RequestResult DrainController::withdraw_from_routers(bool is_forced, const std::
   return result;
 }
 
-bool DrainController::wait_for_routers(Instant withdrawal_time, bool must_be_quiet) {
+DrainController::RouterWaitResult DrainController::wait_for_routers(Instant withdrawal_time, bool must_be_quiet) {
   const Instant start = read_clock();
   // A router that has ignored the withdrawal so far must not pass for moved because of one gap in its traffic.
   const bool is_overdue = start - withdrawal_time > kRouterTimeout;
@@ -168,16 +195,17 @@ bool DrainController::wait_for_routers(Instant withdrawal_time, bool must_be_qui
   for (Instant now = start; now - last_activity < quiet_interval ||
                             (needs_long_silence && now < last_session_packet + kUnconfirmedQuietInterval);) {
     std::this_thread::sleep_for(kRouterPollInterval);
+    if (resume_if_replacements_failed()) return RouterWaitResult::kResumed;
     now = read_clock();
     const bool has_timed_out = now - withdrawal_time > kRouterTimeout;
     const uint64_t previous_count = std::exchange(session_packet_count, plane_.count_session_packets());
-    if (session_packet_count != previous_count && has_timed_out) return false;
+    if (session_packet_count != previous_count && has_timed_out) return RouterWaitResult::kTimedOut;
     if (session_packet_count != previous_count) last_session_packet = now;
     if (session_packet_count != previous_count || (!has_timed_out && !bfd_.is_withdrawal_seen())) last_activity = now;
     last_activity =
         std::max(last_activity, std::min(workers_.get_last_packet_instant(), withdrawal_time + kStrayPacketInterval));
   }
-  return true;
+  return RouterWaitResult::kMoved;
 }
 
 std::future<RequestResult> DrainController::leave_membership() {

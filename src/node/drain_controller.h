@@ -55,10 +55,16 @@ class DrainController {
   replication::RouterSet get_retired_routers() const { return retired_routers_; }
 
  private:
+  enum class RouterWaitResult : uint8_t { kMoved, kTimedOut, kResumed };
+
+  /// Returns true if it has ended a filter's unforced withdrawal. The waits that hold mutex_ poll it.
+  bool resume_if_replacements_failed();
+  /// Waits for start_drain. It is refused at once if the filter has to return to service meanwhile.
+  replication::RequestResult request_approval(bool is_forced);
   std::future<replication::RequestResult> start_drain(bool is_forced);
   replication::RequestResult withdraw_from_routers(bool is_forced, const std::function<bool()>& is_spare = nullptr);
-  /// Returns false if packets of sessions still arrive after kRouterTimeout.
-  bool wait_for_routers(Instant withdrawal_time, bool must_be_quiet);
+  /// Returns kTimedOut if packets of sessions still arrive after kRouterTimeout.
+  RouterWaitResult wait_for_routers(Instant withdrawal_time, bool must_be_quiet);
   void return_to_service();
   void update_standby();
   std::future<replication::RequestResult> finish_drain();

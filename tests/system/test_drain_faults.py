@@ -1,0 +1,53 @@
+"""The only other filter fails while filter-1 drains or stops."""
+
+import json
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from local_cluster import LocalCluster, pause_process, wait_until
+from probe_network import Network
+
+
+def get_filter_status(cluster: LocalCluster) -> dict:
+    return json.loads(cluster.send_admin_request("filter-1", "GET", "/v1/status")[1])
+
+
+@pytest.mark.parametrize("request_kind", ["drain", "sigterm"])
+def test_filter_returns_if_its_replacement_fails_during_the_wait(cluster: LocalCluster, request_kind: str) -> None:
+    network = Network(cluster)
+    network.establish_session(40000)
+    nodes = cluster.get_nodes()
+    # Without a BFD session, the wait for the routers lasts until 5 s after this packet.
+    assert network.is_forwarded(nodes["filter-1"], 40000)
+    with ThreadPoolExecutor() as executor:
+        if request_kind == "drain":
+            drain = executor.submit(cluster.run, "drain", "filter-1", expected_exit_code=1)
+        else:
+            os.kill(nodes["filter-1"]["pid"], signal.SIGTERM)
+        wait_until(lambda: get_filter_status(cluster)["is_draining"])
+        pause_process(nodes["filter-2"]["pid"])  # `up` continues it when it stops.
+    if request_kind == "drain":
+        assert "filter" in drain.result().stderr
+    else:
+        wait_until(lambda: "the stop is refused" in cluster.read_logs()["filter-1"], 10)
+    wait_until(lambda: get_filter_status(cluster)["state"] == "ready")
+    assert get_filter_status(cluster)["pid"] == nodes["filter-1"]["pid"]
+    assert network.is_forwarded(nodes["filter-1"], 40000)
+
+
+def test_drained_filter_returns_after_sigint_to_its_replacement(
+    cluster: LocalCluster, request: pytest.FixtureRequest
+) -> None:
+    pid = cluster.get_nodes()["filter-2"]["pid"]
+    supervisor_pid = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
+    cluster.run("drain", "filter-1")
+    pause_process(supervisor_pid)  # Otherwise `up` restarts filter-2.
+    try:
+        os.kill(pid, signal.SIGINT)
+        request.applymarker(pytest.mark.xfail(strict=False, reason="peers cannot tell SIGINT from a forced drain"))
+        wait_until(lambda: get_filter_status(cluster)["state"] == "ready", 3)
+    finally:
+        os.kill(supervisor_pid, signal.SIGCONT)
