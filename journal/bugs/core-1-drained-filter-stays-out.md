@@ -27,7 +27,7 @@ run but are only `degraded`, it gets a share of the traffic and drops the sessio
 A model tester (restarts) showed this cost as restarts-8: drain filter-1, cut its peer connections, establish a session, and lose two trackers.
 Both filters are then `degraded` with BFD up; filter-1 drops the session and filter-2 forwards it. Without the cut, filter-1 stays `down`.
 The packets were sent to each filter directly, without a router. This is within limit 2 of [the promises](../../docs/promises.md), but release
-0.1.0 has no standby and so lacks this cost. The new approval has a gap too: [restarts-7](restarts-7-standby-stops-while-in-use.md).
+0.1.0 has no standby and so lacks this cost. The new approval had a gap too: [restarts-7](restarts-7-standby-stops-while-in-use.md).
 
 **Test:** `tests/unit/replication/replacement_monitor_test.cpp`. Its `ReturnsAfterItLostEveryNodeAtOnceAndTheReplacementDied` demanded the end of
 the drain, which `StaysDrainedWhenItsOwnLinkFails` forbids for the same inputs. It now demands that routers can use the filter, within 0.5 s

@@ -136,13 +136,14 @@ RequestResult DrainController::withdraw_from_routers(bool is_forced, const std::
     const replication::Routing routing = read_routing_();  // Before start_drain ends the sessions.
     has_unconfirmed_router_ = (routing.listed_routers & ~routing.usable_routers) != 0;
   }
-  // A drained voter or filter may be needed again. Without a primary to ask, the approval of a filter's drain stands,
-  // unless a router has used it as a standby.
-  const bool is_used_standby = is_standby_ && plane_.count_session_packets() != drained_packet_count_;
-  const bool was_approved = is_drained_ && !node_.is_voter && !is_used_standby;
+  // A drained voter or filter may be needed again.
+  const bool was_approved = is_drained_ && !node_.is_voter;
   RequestResult result = request_approval(is_forced_ || (was_approved && node_.role != Role::kFilter));
   const bool has_primary = result.outcome != RequestOutcome::kUnavailable;
-  if (!has_primary && (was_approved || (is_spare && is_spare()))) {
+  // Without a primary to ask, the approval of a filter's drain stands, unless a router has used it as a standby, which
+  // includes the time of the request.
+  const bool is_used_standby = is_standby_ && plane_.count_session_packets() != drained_packet_count_;
+  if (!has_primary && ((was_approved && !is_used_standby) || (is_spare && is_spare()))) {
     result = start_drain(/*is_forced=*/true).get();
   }
   if (result.outcome != RequestOutcome::kSucceeded) {

@@ -110,9 +110,7 @@ def test_drained_filter_is_usable_while_no_other_node_answers(cluster: LocalClus
             os.kill(node["pid"], signal.SIGCONT)
 
 
-def test_a_standby_filter_stays_if_its_first_packet_follows_sigterm(
-    cluster: LocalCluster, connect_router, request: pytest.FixtureRequest
-) -> None:
+def test_a_standby_filter_stays_if_its_first_packet_follows_sigterm(cluster: LocalCluster, connect_router) -> None:
     def is_standby() -> bool:
         status = json.loads(cluster.send_admin_request("filter-1", "GET", "/v1/status")[1])
         return status["state"] == "degraded" and status["connected_router_count"] == 1
@@ -135,9 +133,6 @@ def test_a_standby_filter_stays_if_its_first_packet_follows_sigterm(
         wait_until(lambda: network.is_forwarded(drained, 40000))
         # A router sends only while its BFD session is up.
         wait_until(lambda: is_stop_refused() or not is_standby() or not network.is_forwarded(drained, 40000))
-        request.applymarker(
-            pytest.mark.xfail(raises=AssertionError, strict=False, reason="packets are counted before the wait")
-        )
         assert is_stop_refused(), "the only usable filter stopped forwarding"
         assert network.is_forwarded(drained, 40000)
     finally:
