@@ -14,6 +14,7 @@ foreach(layer ${unit_directories})
     add_test(NAME ${layer} COMMAND ${layer}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
   endif()
 endforeach()
+target_sources(node_test PRIVATE unit/replication/test_cluster.cpp)
 
 # It uses every core, and other tests have real-time limits.
 set_tests_properties(simulation PROPERTIES RUN_SERIAL TRUE)

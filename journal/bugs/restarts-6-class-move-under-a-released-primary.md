@@ -6,12 +6,19 @@
 from a 5 s timeout class to a 4 s class. Its idle session was still listed, with the old class, when the run ended 40 s later (2 of 2 runs).
 The session of an unchanged service was gone after 10 s. With release 0.1.0 on every node, both were.
 
-**Cause (inferred from the code, not traced):** `TimeoutClassUpdater` submits each session that has the old class, and scans again until it
+**Cause:** `TimeoutClassUpdater` submits each session that has the old class, and scans again until it
 finds none. The old primary keeps the class and takes each submission as a refresh.
 
-**Fix:** Open; none was attempted. The primary is upgraded last, so finish an upgrade before changing classes. By the inferred cause, the
-sessions expire once the primary is upgraded; this was not run.
+**Fix:** While the primary has wire version 1, the updater submits only sessions whose new timeout is longer. The others expire by the class
+that they have, as in release 0.1.0, and those that remain move once the primary is upgraded. With the released program as the primary, the
+session above was gone after 10 s, and one with a timeout of 90 s moved to the 4 s class after the upgrade.
 
-**Test:** None, because the test suite has no program of release 0.1.0. To reproduce it, start a site of that release with
+**Limit:** A session that awaits a longer class is still refreshed until the primary is upgraded; it then moves and expires (run with 5 s and
+12 s). The old primary changes a class only with a higher proof. Ending the refreshes after one new timeout was rejected: each refresh covers
+0.3 to 0.5 of the old timeout, during which no node reports a packet, so no voter can tell an idle session from a sparse one. The sparse one
+would expire before its service's timeout.
+
+**Test:** `tests/unit/node/timeout_class_updater_test.cpp`. None shows the limit, because the test suite has no program of release 0.1.0.
+To reproduce the symptom, start a site of that release with
 `timeouts = {short = "4s", custom1 = "5s"}` and the services `tcp/1@custom1` and `tcp/2@custom1`. Restart one backup voter with the current
 build, import a session for each service, run `rules add-server ADDRESS tcp/1@custom1 tcp/2@short --replace`, and repeat `sessions list`.

@@ -79,6 +79,7 @@ void TimeoutClassUpdater::load_earlier_rules() {
 TimeoutClassUpdater::ScanResult TimeoutClassUpdater::scan_table() {
   const rules::Timeouts& timeouts = rules_->get_spec().timeouts;
   WorkerContext& context = api_.get_context();
+  const bool can_only_refresh = is_primary_outdated();
   ScanResult result = ScanResult::kFoundNone;
   std::vector<StoredSession> sessions;
   std::vector<SessionEntry> changed_entries;
@@ -91,8 +92,14 @@ TimeoutClassUpdater::ScanResult TimeoutClassUpdater::scan_table() {
         const auto new_class = rules::find_new_timeout_class(*earlier, *rules_, session.entry);
         if (!new_class) continue;
         const auto class_index = static_cast<uint8_t>(*new_class);
-        if (!may_shorten && timeouts[class_index] < timeouts[session.entry.value.timeout_class]) continue;
-        changed_entries.emplace_back(session.entry).value.timeout_class = class_index;
+        const auto old_timeout = timeouts[session.entry.value.timeout_class];
+        if (!may_shorten && timeouts[class_index] < old_timeout) continue;
+        // Repeated refreshes prevent all expiry, which only a session that awaits a longer timeout needs.
+        if (!can_only_refresh || timeouts[class_index] > old_timeout) {
+          changed_entries.emplace_back(session.entry).value.timeout_class = class_index;
+        } else if (result == ScanResult::kFoundNone) {
+          result = ScanResult::kDeferredSessions;
+        }
         break;
       }
     }
@@ -108,6 +115,12 @@ bool TimeoutClassUpdater::is_table_current() {
   bool is_current = false;
   api_.run_on_replica([&](replication::Replica& replica, Instant) { is_current = replica.is_current(); });
   return is_current;
+}
+
+bool TimeoutClassUpdater::is_primary_outdated() {
+  replication::Status status;
+  api_.run_on_replica([&](replication::Replica& replica, Instant now) { status = replica.get_status(now); });
+  return status.primary && !status.can_primary_edit_rules;
 }
 
 bool TimeoutClassUpdater::wait_for_decisions(Instant start_time) {

@@ -24,7 +24,7 @@ class TimeoutClassUpdater {
     bool may_shorten = true;
   };
 
-  enum class ScanResult : uint8_t { kInterrupted, kMovedSessions, kFoundNone };
+  enum class ScanResult : uint8_t { kInterrupted, kMovedSessions, kDeferredSessions, kFoundNone };
 
   /// Fills `earlier_rules_` from the node's rule history, because an earlier process may have stopped during a scan.
   void load_earlier_rules();
@@ -33,6 +33,8 @@ class TimeoutClassUpdater {
   /// Returns true once the primary has decided all that was submitted since `start_time`, or false if some was dropped.
   bool wait_for_decisions(Instant start_time);
   bool is_table_current();
+  /// A primary of wire version 1 keeps a session's class, and takes each submission for a refresh.
+  bool is_primary_outdated();
   void submit_entries(std::span<const SessionEntry> entries);
 
   AdminApi& api_;

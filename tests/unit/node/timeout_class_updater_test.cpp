@@ -1,0 +1,116 @@
+#include "node/timeout_class_updater.h"
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "io/clock.h"
+#include "replication/model/timing.h"
+#include "rules/parser.h"
+#include "rules/rule_set.h"
+#include "tests/unit/lab/temporary_directory.h"
+#include "tests/unit/replication/test_cluster.h"
+
+namespace seawall {
+namespace {
+
+using namespace std::chrono_literals;
+using rules::TimeoutClass;
+
+constexpr NodeId kBackup = 2;
+constexpr uint16_t kPort = 22;
+
+/// A backup voter whose primary has wire version 1. It holds one session, which has the class `tcp` of its service.
+class TimeoutClassUpdaterTest : public testing::Test, public AdminApi, public WorkerContext {
+ protected:
+  void SetUp() override {
+    std::filesystem::create_directories(directory_.get_data_directory(node_.name));
+    cluster_.now = read_clock();
+    cluster_.start_all();
+    ASSERT_NE(cluster_.get_primary(), kBackup);
+    const SessionEntry session{
+        key_, {.proof = ProofLevel::kStrong, .timeout_class = static_cast<uint8_t>(TimeoutClass::kTcp)}};
+    cluster_.get_node(0).replica.submit_inserts(std::array{session}, replication::InsertKind::kAdopted, cluster_.now);
+    set_primary_outdated(true);
+    updater_.emplace(*this);
+    activate_service_class("tcp");
+  }
+  void set_primary_outdated(bool is_outdated) {
+    cluster_.get_node(cluster_.get_primary()).has_wire_version_1 = is_outdated;
+    cluster_.run_for(100ms);
+  }
+  void activate_service_class(std::string_view class_name) {
+    const std::string text =
+        fmt::format("version = {}\nprotected = [{{prefix = '192.0.2.0/24', services = 'tcp/{}@{}'}}]", ++version_,
+                    kPort, class_name);
+    rules_ = std::make_shared<const rules::RuleSet>(rules::parse_rules(text, "test"));
+    updater_->update_sessions();
+  }
+  uint64_t count_submissions() { return cluster_.get_node(kBackup).get_status().counters.inserts_submitted; }
+  TimeoutClass get_session_class() {
+    return static_cast<TimeoutClass>(get_table().find(key_).value().entry.value.timeout_class);
+  }
+  /// The updater schedules its scans by the real clock.
+  bool update_until(const std::function<bool()>& condition) {
+    for (const Instant deadline = read_clock() + 30s; read_clock() < deadline; std::this_thread::sleep_for(50ms)) {
+      updater_->update_sessions();
+      cluster_.run_for(50ms);
+      if (condition()) return true;
+    }
+    return false;
+  }
+
+  replication::ClassMoveProgress progress;
+
+ private:
+  void run_on_replica(const ReplicaTask& task) override {
+    cluster_.run_for(replication::kPollInterval);
+    task(cluster_.get_node(kBackup).replica, cluster_.now);
+  }
+  WorkerContext& get_context() override { return *this; }
+  const ClusterDirectory& get_directory() const override { return directory_; }
+  const NodeConfig& get_node() const override { return node_; }
+  SessionTable& get_table() override { return cluster_.get_node(kBackup).table; }
+  std::shared_ptr<const rules::RuleSet> get_rules() const override { return rules_; }
+  Health get_health(Instant /*now*/) const override { return Health::kReady; }
+  void set_class_move_progress(const replication::ClassMoveProgress& reported) override { progress = reported; }
+  bool is_stopping() const override { return false; }
+  bool is_bypassed() const override { return false; }
+
+  // The updater calls none of these.
+  void add_route(std::string /*method*/, std::string /*path*/, HttpHandler /*handler*/) override { std::abort(); }
+  void add_monitor_route(std::string /*path*/, HttpHandler /*handler*/) override { std::abort(); }
+  std::string run_request(const RequestStarter& /*start*/) override { std::abort(); }
+  std::optional<replication::RuleSet> get_active_rules() override { std::abort(); }
+  const storage::RuleStore& get_rule_store() const override { std::abort(); }
+  nlohmann::json get_status() override { std::abort(); }
+  const ClusterConfig& get_cluster() const override { std::abort(); }
+  const Secrets& get_secrets() const override { std::abort(); }
+  const AddressIndex& get_address_index() const override { std::abort(); }
+
+  lab::TemporaryDirectory temporary_directory_;
+  ClusterDirectory directory_{temporary_directory_.get_path()};
+  NodeConfig node_;
+  SessionKey key_{Address::from_ipv4(0x0a00'0001), Address::from_ipv4(0xc000'0201), 50000, kPort, Transport::kTcp};
+  replication::TestCluster cluster_{3, 1};
+  uint64_t version_ = 0;
+  std::shared_ptr<const rules::RuleSet> rules_;
+  std::optional<TimeoutClassUpdater> updater_;
+};
+
+TEST_F(TimeoutClassUpdaterTest, DefersAMoveToAShorterClassUntilThePrimaryIsUpgraded) {
+  activate_service_class("short");
+  ASSERT_TRUE(update_until([this, first_tick = progress.scan_tick] { return progress.scan_tick != first_tick; }));
+  EXPECT_EQ(count_submissions(), 0) << "a primary of release 0.1.0 takes a submission for a refresh";
+  set_primary_outdated(false);
+  EXPECT_TRUE(update_until([this] { return get_session_class() == TimeoutClass::kShort; }));
+}
+
+TEST_F(TimeoutClassUpdaterTest, RefreshesASessionThatAwaitsALongerClass) {
+  activate_service_class("long");
+  EXPECT_EQ(count_submissions(), 1);
+}
+
+}  // namespace
+}  // namespace seawall
