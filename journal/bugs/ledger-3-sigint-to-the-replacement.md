@@ -1,13 +1,18 @@
-# ledger-3: a drained filter stays drained after SIGINT to the only other filter
+# ledger-3: a drained filter stayed drained after SIGINT to the only other filter
 
 **Found by:** a model tester (core).
 
 **Symptom:** The router had no filter for the 8 s measured, although the drained filter ran. Release 0.1.0 does the same.
 
-**Cause:** SIGINT starts a forced drain. `ReplacementMonitor` treats a forced drain of the last filter as the operator's intent to take
-the site out of the path, and the peers see the same `is_draining` for both.
+**Cause:** SIGINT started a forced drain. `ReplacementMonitor` treats a forced drain of the last filter as the operator's intent to take
+the site out of the path, and the peers saw the same `is_draining` for both.
 
-**Fix:** Open; none has been attempted. The summary and `SiteHealth` probably need a field that separates the two, because
-`DrainedFilterIsNeededAfterACrashOfTheLastOtherOneButNotAfterItsForcedStop` forbids a return after a forced drain and stop.
+**Fix:** SIGINT calls `Replica::start_shutdown`, which sets `Summary::is_drain_unplanned` unless the node is already draining. Neither the
+monitor nor the voters' `drained_filters` count such a drain, so it acts like a crash. Returning after every forced drain was no option:
+`DrainedFilterIsNeededAfterACrashOfTheLastOtherOneButNotAfterItsForcedStop` forbids it.
 
-**Test:** `test_drained_filter_returns_after_sigint_to_its_replacement` in `tests/system/test_drain_faults.py`, expected to fail.
+**Cost:** One more field in wire version 2. SIGINT to a filter of release 0.1.0 still looks like a forced drain. The other filters take over
+the budget share of an interrupted filter only once it has left the membership or its routers.
+
+**Test:** `test_drained_filter_returns_after_sigint_to_its_replacement` in `tests/system/test_drain_faults.py`, and the two `ShutsDown`
+tests in `tests/unit/replication/replacement_monitor_test.cpp`.

@@ -110,7 +110,7 @@ void DrainController::stop_with_cluster() {
   const std::scoped_lock lock(mutex_);
   workers_.set_withdrawn(true);
   bfd_.notify_health_change();
-  start_drain(/*is_forced=*/true).wait_for(kClusterStopTimeout);
+  host_.submit_request(&Replica::start_shutdown).wait_for(kClusterStopTimeout);
   leave_membership().wait_for(kClusterStopTimeout);
 }
 

@@ -179,6 +179,11 @@ void Replica::start_drain(RequestId request, bool is_forced, Instant now) {
   parts_->drain.start(request, is_forced);
 }
 
+void Replica::start_shutdown(RequestId request, Instant now) {
+  parts_->advance_to(now);
+  parts_->drain.start_shutdown(request);
+}
+
 void Replica::finish_drain(RequestId request, Instant now) {
   parts_->advance_to(now);
   parts_->drain.finish(request);

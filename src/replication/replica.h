@@ -92,6 +92,9 @@ class Replica {
   /// Step 1 of a graceful stop. It is refused if the stop would break the quorum or remove the last filter, unless
   /// `is_forced`. On success the lease is `down`, and a primary has handed over.
   void start_drain(RequestId request, bool is_forced, Instant now);
+  /// A forced step 1 for a process that must exit at once. Unless this node is already draining, nobody has decided
+  /// that the routers can do without a filter, so a drained filter counts it as a failed replacement.
+  void start_shutdown(RequestId request, Instant now);
   /// Step 2, once the routers have moved and the workers observe no more packets: reports the dirty entries and leaves
   /// the membership, so that no hold starts. It completes within 3 s either way; the process may then exit.
   void finish_drain(RequestId request, Instant now);

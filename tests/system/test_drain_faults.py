@@ -38,16 +38,13 @@ def test_filter_returns_if_its_replacement_fails_during_the_wait(cluster: LocalC
     assert network.is_forwarded(nodes["filter-1"], 40000)
 
 
-def test_drained_filter_returns_after_sigint_to_its_replacement(
-    cluster: LocalCluster, request: pytest.FixtureRequest
-) -> None:
+def test_drained_filter_returns_after_sigint_to_its_replacement(cluster: LocalCluster) -> None:
     pid = cluster.get_nodes()["filter-2"]["pid"]
     supervisor_pid = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
     cluster.run("drain", "filter-1")
     pause_process(supervisor_pid)  # Otherwise `up` restarts filter-2.
     try:
         os.kill(pid, signal.SIGINT)
-        request.applymarker(pytest.mark.xfail(strict=False, reason="peers cannot tell SIGINT from a forced drain"))
         wait_until(lambda: get_filter_status(cluster)["state"] == "ready", 3)
     finally:
         os.kill(supervisor_pid, signal.SIGCONT)

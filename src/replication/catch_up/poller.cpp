@@ -113,7 +113,7 @@ const SiteHealth& Poller::get_site_health() {
     const Summary& summary = peers_.get_peer(node.id).summary;
     if (!peers_.is_reachable(node.id)) continue;
     site_.running_rule_version = std::max(site_.running_rule_version.value_or(0), summary.running_rule_version);
-    drained_filters.set(node.id, node.kind == NodeKind::kFilter && summary.is_draining);
+    drained_filters.set(node.id, node.kind == NodeKind::kFilter && summary.has_planned_drain());
     if (summary.health == Health::kDown) continue;
     const bool is_ready = summary.health == Health::kReady;
     if (node.kind == NodeKind::kFilter) {

@@ -69,7 +69,10 @@ struct Summary {
   /// See Store::get_retained_incarnation. Only a voter that is not intact, and has the newest rule set on disk, names
   /// one.
   Version2Field<uint64_t> retained_incarnation;
+  /// See Replica::start_shutdown.
+  Version2Field<bool> is_drain_unplanned;
 
+  [[nodiscard]] bool has_planned_drain() const { return is_draining && !is_drain_unplanned.value_or(false); }
   /// A survivor has been current in its present process, so its knowledge does not rest on a disk alone.
   [[nodiscard]] bool is_survivor() const { return was_current.value_or(was_verified); }
   [[nodiscard]] bool can_vote() const { return is_intact && !is_excluded.value_or(false); }
@@ -127,7 +130,7 @@ struct SiteHealth {
   uint32_t serving_filter_count = 0;
   /// The lowest wire version among the nodes that the voter has heard.
   Version2Field<uint8_t> wire_version;
-  /// The filters that the voter hears, and that have withdrawn from the routers for a drain.
+  /// The filters that the voter hears, and that have withdrawn from the routers for a planned drain.
   Version2Field<NodeSet> drained_filters;
   /// See PeerTable::find_used_filters.
   Version2Field<NodeSet> used_filters;

@@ -32,6 +32,11 @@ void Drain::start(RequestId request, bool is_forced) {
                 });
 }
 
+void Drain::start_shutdown(RequestId request) {
+  if (!local_.summary.is_draining) local_.summary.is_drain_unplanned = true;
+  begin_draining(request);
+}
+
 void Drain::begin_draining(RequestId request) {
   local_.summary.is_draining = true;
   local_.is_standby = false;
@@ -55,6 +60,7 @@ void Drain::finish(RequestId request) {
 void Drain::cancel() {
   ++cancel_count_;
   local_.summary.is_draining = false;
+  local_.summary.is_drain_unplanned.reset();
   local_.is_standby = false;
   replacements_.reset();
   finish_time_ = kNever;

@@ -19,6 +19,7 @@ class Drain {
   Drain(Core& core, RequestClient& client);
 
   void start(RequestId request, bool is_forced);
+  void start_shutdown(RequestId request);
   void finish(RequestId request);
   void cancel();
   /// Every hit before `flush_point` is covered by the replicated table.

@@ -36,7 +36,7 @@ void ReplacementMonitor::update_replacements() {
     members.set(filter, store_.get_state().members.at(filter).incarnation != 0);
     if (!peers_.is_answering(filter)) continue;
     filter_answer_time_ = now;
-    drained_filters.set(filter, peers_.get_peer(filter).summary.is_draining);
+    drained_filters.set(filter, peers_.get_peer(filter).summary.has_planned_drain());
     has_healthy_filter |= peers_.get_peer(filter).summary.health != Health::kDown;
   }
   for (const NodeId voter : peers_.get_voters()) {

@@ -73,6 +73,24 @@ TEST_F(ReplacementMonitorTest, ReturnsWithoutTheVotersWhenTheReplacementDies) {
   EXPECT_TRUE(wait_for_return(500ms));
 }
 
+TEST_F(ReplacementMonitorTest, ReturnsWhenTheReplacementShutsDown) {
+  cluster.run_request(kReplacement, &Replica::start_shutdown);
+  cluster.run_for(100ms);
+  cluster.run_request(kReplacement, &Replica::finish_drain);
+  cluster.kill_node(kReplacement);
+  EXPECT_TRUE(wait_for_return(500ms));
+}
+
+TEST_F(ReplacementMonitorTest, StaysDrainedWhenTheReplacementShutsDownAfterAForcedDrain) {
+  cluster.run_request(
+      kReplacement, [](Replica& replica, RequestId request, Instant now) { replica.start_drain(request, true, now); });
+  cluster.run_request(kReplacement, &Replica::start_shutdown);
+  cluster.run_request(kReplacement, &Replica::finish_drain);
+  EXPECT_FALSE(wait_for_return(100ms));
+  cluster.kill_node(kReplacement);
+  EXPECT_FALSE(wait_for_return(1s));
+}
+
 TEST_F(ReplacementMonitorTest, StaysDrainedWhenItsOwnLinkFails) {
   cut_drained_filter_from({0, 1, 2, kReplacement});
   EXPECT_FALSE(wait_for_return(5s));
