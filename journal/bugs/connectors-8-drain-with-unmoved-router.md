@@ -22,5 +22,5 @@ therefore takes 5 s while a router is off. Test: `test_a_filter_stays_while_a_ro
 
 **Limit:** No wait short of the idle timeout, which can be hours, tells a moved router from one whose sessions are all
 silent. Refusing every such drain would break the sites with static routes. A router that confirms the withdrawal in BFD but
-keeps its route still has the gap of 250 ms.
+keeps its route still has the gap of 250 ms. The other filters have no evidence either, because a silent session reaches none of them.
 `test_a_filter_stays_while_a_router_has_a_silent_session` shows the limit, and is expected to fail.
