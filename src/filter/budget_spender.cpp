@@ -97,7 +97,7 @@ bool BudgetSpender::add_site_packet(const Candidate& candidate, Rank rank, SiteB
 
 Reason BudgetSpender::charge_budgets(const Candidate& candidate, Rank rank, bool is_promoted) {
   const TrafficClassTraits& traits = get_traits(candidate.traffic_class);
-  const Priority priority{rank, add_port_load(candidate), is_promoted};
+  const Priority priority{rank, add_port_load(candidate), is_promoted, is_promoted && has_several_ports(candidate)};
   if (!limiter_.add_charge(candidate.budget->bucket, candidate.rate, priority) &&
       !(has_several_ports(candidate) && add_quiet_port_charge(candidate, priority))) {
     return traits.refusal;

@@ -142,7 +142,11 @@ class Limiter {
   };
 
   static int get_level(Priority priority) {
-    if (priority.is_promoted) priority = {Rank::kRetry, kWeightMax - 1};
+    if (priority.is_promoted) {
+      // Where weights occupy the levels between the two ranks, a retry of any weight must still go first.
+      priority =
+          priority.has_weighted_competitors ? Priority{Rank::kFirstAttempt, 0} : Priority{Rank::kRetry, kWeightMax - 1};
+    }
     return std::max(kReserveLevel - 1 - static_cast<int>(priority.rank) * kLevelsPerRank - priority.weight, 0);
   }
 

@@ -356,6 +356,33 @@ TEST(Challenge, AnswersOfOneAddressKeepOutNoClientThatRetries) {
   }
 }
 
+TEST(Challenge, AnswersAboveTheAllowanceGoBetweenRetriesAndFirstAttemptsAtAnyService) {
+  for (const std::string service : {"tcp/27015", "tcp/27000-28000"}) {
+    TestFilter test("[limits.default]\nflows_per_second = 200\n[[server]]\naddress = '203.0.113.10'\nservices = '" +
+                    service + "'");
+    const auto make_client_syn = [](uint32_t step) {
+      return make_tcp(make_spoofed_address(1'000'000 + step), 1, kTcpSyn);
+    };
+    int retry_count = 0;
+    int answered_count = 0;
+    for (uint16_t step = 1; step <= 6000; ++step) {
+      test.send_traffic(2000, 1ms, make_spoofed_syn);
+      const bool is_counted = step > 2000;
+      const PacketSpec syn = make_tcp(kPlayer, step, kTcpSyn);
+      if (!test.is_forwarded(syn)) {
+        test.get_reason(answer_challenge(test, syn));
+        answered_count += test.is_forwarded(syn) && is_counted ? 1 : 0;
+      }
+      // 50 clients per second are more than the reserve of their rank admits.
+      if (step % 20 != 0) continue;
+      test.get_reason(make_client_syn(step));
+      if (step > 1000) retry_count += test.is_forwarded(make_client_syn(step - 1000)) && is_counted ? 1 : 0;
+    }
+    EXPECT_EQ(retry_count, 200) << service;
+    EXPECT_GT(answered_count, 400) << service;
+  }
+}
+
 TEST(Challenge, RefusesAWrongReusedOrOldCookie) {
   TestFilter test("[limits.default]\nflows_per_second = 37");
   flood_with_syns(test);
