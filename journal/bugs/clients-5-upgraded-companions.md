@@ -1,4 +1,4 @@
-# A drain doubles the limit on upgraded companion sessions (open)
+# A drain doubles the limit on upgraded companion sessions
 
 **Found by:** a model tester (clients and connectors).
 
@@ -8,7 +8,9 @@
 **Cause:** `try_replace` reports no change of proof to the `SessionListener`, so `distribute_companions` misses upgrades. Only the
 worker that upgraded a session counts it.
 
-**Why it is open:** No fix has been attempted. `ChangeBuffer` could pass upgrades to `distribute_companions` through a new method of
-the listener. They cannot be part of `added`, which also feeds the history and the count of joins.
+**Fix:** The table passes each session whose proof becomes strong to the listener's new `on_upgrades`, and a tracker gives the companion
+sessions among them to all its workers. They cannot be part of `added`, which also feeds the history and the count of joins.
 
-**Test:** `test_upgraded_companions_count_at_another_tracker` is expected to fail.
+**Cost:** A tracker copies each upgraded entry once more.
+
+**Test:** `test_upgraded_companions_count_at_another_tracker`.

@@ -95,4 +95,8 @@ void NodeState::on_changes(ByteView added, ByteView removed) {
   if (listener_ != nullptr) listener_->on_changes(added, removed);
 }
 
+void NodeState::on_upgrades(ByteView upgraded) {
+  if (listener_ != nullptr) listener_->on_upgrades(upgraded);
+}
+
 }  // namespace seawall

@@ -37,6 +37,7 @@ class NodeState final : public WorkerContext, private SessionListener {
 
  private:
   void on_changes(ByteView added, ByteView removed) override;
+  void on_upgrades(ByteView upgraded) override;
 
   ClusterDirectory directory_;
   ClusterConfig cluster_;

@@ -176,11 +176,15 @@ class TrackerPlane final : public PacketPlane, private SessionListener {
     if (const auto rules = context_.get_rules()) distribute_companions(added, *rules);
   }
 
-  /// Passes the companion sessions among the encoded entries `added` to every worker.
-  void distribute_companions(ByteView added, const rules::RuleSet& rules) {
+  void on_upgrades(ByteView upgraded) override {
+    if (const auto rules = context_.get_rules()) distribute_companions(upgraded, *rules);
+  }
+
+  /// Passes the companion sessions among `encoded_entries` to every worker.
+  void distribute_companions(ByteView encoded_entries, const rules::RuleSet& rules) {
     if (!has_companion_profile(rules)) return;
     std::vector<SessionEntry> entries;
-    decode_entries(added, {}, entries);
+    decode_entries(encoded_entries, {}, entries);
     for (const SessionEntry& entry : entries) {
       if (!is_companion_session(entry, rules)) continue;
       for (const auto& worker : workers_) worker->queue_companion(entry.key);

@@ -8,7 +8,7 @@
 
 namespace seawall {
 
-/// Collects the entries that a table adds and removes, so that its listener is called once for many.
+/// Collects the entries that a table adds, upgrades and removes, so that its listener is called once for many.
 class ChangeBuffer {
  public:
   /// `listener` may be null.
@@ -16,8 +16,10 @@ class ChangeBuffer {
 
   void record_added(const PackedEntry& entry) { append_entry(added_, entry); }
   void record_removed(const PackedEntry& entry) { append_entry(removed_, entry); }
+  void record_upgraded(const PackedEntry& entry) { append_entry(upgraded_, entry); }
   void flush_changes() {
     if (added_.size + removed_.size != 0) listener_->on_changes(added_.take_entries(), removed_.take_entries());
+    if (upgraded_.size != 0) listener_->on_upgrades(upgraded_.take_entries());
   }
 
  private:
@@ -37,6 +39,7 @@ class ChangeBuffer {
   SessionListener* listener_;
   EntryList added_;
   EntryList removed_;
+  EntryList upgraded_;
 };
 
 }  // namespace seawall

@@ -78,6 +78,8 @@ class SessionListener {
   /// Both hold encoded entries. `added` includes those of a snapshot. `removed` are expired ones that were reclaimed,
   /// or replaced by a new session on the same tuple.
   virtual void on_changes(ByteView added, ByteView removed) = 0;
+  /// `upgraded` holds the encoded entries of existing sessions whose proof has become strong.
+  virtual void on_upgrades(ByteView /*upgraded*/) {}
 };
 
 /// Names the meaning of the memory that a table and its address index take from an allocator.

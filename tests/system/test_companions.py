@@ -71,7 +71,6 @@ def test_the_limit_holds_after_the_trackers_restart(cluster: LocalCluster) -> No
     assert companion_count <= 4
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="Only the worker that upgrades a companion session counts it")
 def test_upgraded_companions_count_at_another_tracker(cluster: LocalCluster) -> None:
     services = 'services = ["tcp/64738", "udp/64738:mumble"]'
     push_rules(cluster, f'[[protected]]\nprefix = "198.51.100.0/24"\nmode = "observe"\n{services}')
