@@ -19,6 +19,9 @@ struct DemandSample {
 /// Every filter keeps its equal share. A filter that needs more is busy, and the busy filters divide the whole limit
 /// with max-min fairness, so all together stay below twice the limit. A filter without a recent report counts as using
 /// its equal share, which keeps that bound in a partition. No reports are sent while no filter is busy.
+///
+/// A filter reports its current demand, so that a share follows a session to another filter. After a flood it reports
+/// its decaying peak instead, so that the next pulse does not find the other filters idle.
 class DemandExchange {
  public:
   static constexpr Duration kMeasurementInterval = std::chrono::milliseconds(100);
@@ -36,7 +39,9 @@ class DemandExchange {
 
  private:
   struct BusyLimit {
-    double demand = 0;         ///< A fraction of the limit: the recent peak, which decays.
+    double demand = 0;         ///< A fraction of the limit, in the latest measurement.
+    double peak = 0;           ///< Of `demand`; it decays. The limit is busy while it is high.
+    double flood_peak = 0;     ///< `peak` when the site's demand was last that of a flood; it decays too.
     double limit_seconds = 0;  ///< The sum of the samples since measurement_time_.
     bool is_reported = false;  ///< The share is raised only once the other filters have been told.
   };
@@ -46,9 +51,11 @@ class DemandExchange {
     absl::flat_hash_map<LimitKey, double> demands;
   };
 
+  bool is_report_due(const Context& context) const;
   void measure_demands(const Context& context);
   bool try_start_report(const Context& context);
   void send_report(const Context& context);
+  std::vector<double> list_peer_demands(const LimitKey& key) const;
   double compute_share(const LimitKey& key, uint32_t filters_in_use) const;
 
   ShareSetter set_share_;
@@ -60,6 +67,7 @@ class DemandExchange {
   Instant early_report_clock_ = Instant::min();
   bool has_unreported_limit_ = false;
   bool are_shares_outdated_ = false;
+  bool was_serving_ = false;
 };
 
 }  // namespace seawall::soft_state
