@@ -11,6 +11,8 @@ The testers wrote 258 cases against release 0.1.0. Each ran at least once on com
 
 About eight cases shared four cores in the first run. That was too many, because a case needs about half a core or more.
 A "rerun" shared the cores with up to four other cases; only runs marked "alone" had them all. Races that passed ran once.
+The unexplained joins below were later attributed to [a cut at the primary](bugs/joins-1-cut-between-primary-and-tracker.md) and to
+[copies at a failed tracker](bugs/joins-2-copies-at-a-failed-tracker.md).
 
 ## Failed
 

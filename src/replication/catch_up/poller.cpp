@@ -126,7 +126,9 @@ const SiteHealth& Poller::get_site_health() {
     }
   }
   if (site_.usable_trackers.none()) site_.usable_trackers = serving_trackers;
-  const NodeSet owners = site_.usable_trackers & ~find_partly_connected_trackers(site_.usable_trackers);
+  NodeSet owners = site_.usable_trackers & ~find_partly_connected_trackers(site_.usable_trackers);
+  // The primary would miss the summaries of a tracker that it does not hear and that is still in the mirror.
+  if (view_.is_primary() && local_.is_partly_connected && owners.count() > 1) owners.reset(peers_.get_local_id());
   if (owners.any()) site_.usable_trackers = owners;
   return site_;
 }
@@ -134,12 +136,8 @@ const SiteHealth& Poller::get_site_health() {
 NodeSet Poller::find_partly_connected_trackers(const NodeSet& trackers) {
   NodeSet partly_connected;
   for (const RosterEntry& node : peers_.get_roster().nodes) {
-    // Only the primary excludes trackers, so every other one names all the trackers that it hears.
-    const Peer& peer = peers_.get_peer(node.id);
-    NodeSet heard_trackers =
-        node.kind == NodeKind::kVoter ? peer.site.usable_trackers : peer.report.usable_trackers.value_or(trackers);
     const bool misses_tracker = view_.is_primary() && node.id != peers_.get_local_id() && trackers.test(node.id) &&
-                                (trackers & ~heard_trackers.set(node.id)).any();
+                                !peers_.hears_trackers(node.id, trackers);
     if (!misses_tracker) {
       link_failure_times_.erase(node.id);
       continue;

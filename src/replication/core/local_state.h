@@ -33,6 +33,8 @@ class LocalState {
   Instant clear_dirty_until = kNever;
   /// Written by HealthMonitor: the log is running but this node trails it, so background work should yield.
   bool is_lagging = false;
+  /// Written by HealthMonitor: for kResponseTimeout, this tracker has not heard one that another voter names as usable.
+  bool is_partly_connected = false;
   /// Written by RuleRunner: an earlier process may have run this version, so a lower one does not permit readiness.
   uint64_t ready_rule_version_min = UINT64_MAX;
   /// Written by RuleRunner: a recovery awaits the log's stored rule set, and too few nodes have stored it in time.

@@ -32,6 +32,13 @@ Duration PeerTable::get_batch_interval() const {
   return kBatchIntervalMin * std::clamp<int64_t>(std::ssize(filters_), kFiltersPerInterval, 64) / kFiltersPerInterval;
 }
 
+bool PeerTable::hears_trackers(NodeId node, const NodeSet& trackers) const {
+  // Only the primary excludes trackers, so every other one names all the trackers that it hears.
+  const Peer& peer = get_peer(node);
+  NodeSet heard_trackers = is_voter(node) ? peer.site.usable_trackers : peer.report.usable_trackers.value_or(trackers);
+  return (trackers & ~heard_trackers.set(node)).none();
+}
+
 NodeSet PeerTable::find_used_filters() const {
   const bool has_bfd = std::ranges::any_of(
       roster_.nodes, [this](const RosterEntry& node) { return get_peer(node.id).routed_time != kNever; });

@@ -61,6 +61,8 @@ class PeerTable {
     return is_reachable(node) && ((is_voter(local_id_) && !is_voter(node)) ||
                                   clock_.is_recent(peer.answered_poll_time + peer.round_trip, kPeerTimeout));
   }
+  /// Returns true if the tracker `node`, which is not the primary, last reported to hear all others of `trackers`.
+  [[nodiscard]] bool hears_trackers(NodeId node, const NodeSet& trackers) const;
   /// Returns the reachable filters that are not down and, unless the site has never used BFD, have a router's session.
   [[nodiscard]] NodeSet find_used_filters() const;
   /// Returns such filters, other than this node, that this node or a voter that answers it hears.

@@ -212,9 +212,31 @@ void HealthMonitor::update_site(Lease& lease) {
   if (source) site_ = peers_.get_peer(*source).site;
   if (!source) site_.drained_filters.reset();  // They may have returned since.
   lease.usable_trackers = site_.usable_trackers;
-  if (!peers_.is_filter(peers_.get_local_id()) && (!source || lease.usable_trackers.none())) {
-    lease.usable_trackers = NodeSet().set(peers_.get_local_id());
+  if (peers_.is_filter(peers_.get_local_id())) return;
+  // A tracker that is cut off from the primary stays in the mirror until it is lost. The primary then excludes both
+  // of them, and this arrives at the same owners without its reply.
+  const NodeSet connected_trackers = update_tracker_links();
+  if (local_.is_partly_connected && source != view_.find_primary()) lease.usable_trackers = connected_trackers;
+  if (!source || lease.usable_trackers.none()) lease.usable_trackers = NodeSet().set(peers_.get_local_id());
+}
+
+NodeSet HealthMonitor::update_tracker_links() {
+  NodeSet named_trackers;
+  for (const NodeId voter : peers_.get_voters()) {
+    if (voter != peers_.get_local_id() && peers_.is_answering(voter))
+      named_trackers |= peers_.get_peer(voter).site.usable_trackers;
   }
+  named_trackers.reset(peers_.get_local_id());
+  NodeSet heard_trackers;
+  NodeSet connected_trackers;
+  for (const RosterEntry& node : peers_.get_roster().nodes) {
+    if (!named_trackers.test(node.id) || !peers_.is_reachable(node.id)) continue;
+    heard_trackers.set(node.id);
+    connected_trackers.set(node.id, peers_.hears_trackers(node.id, named_trackers));
+  }
+  if (heard_trackers == named_trackers) fully_connected_time_ = clock_.get_now();
+  local_.is_partly_connected = clock_.has_elapsed(fully_connected_time_, kResponseTimeout);
+  return connected_trackers.any() ? connected_trackers : heard_trackers;
 }
 
 void HealthMonitor::update_summary() {

@@ -69,6 +69,9 @@ class HealthMonitor {
   [[nodiscard]] uint32_t count_filters_in_use(bool is_ready) const;
   void update_budget_share(Lease& lease);
   void update_site(Lease& lease);
+  /// Updates LocalState::is_partly_connected. Of the other trackers that another voter names as usable, returns those
+  /// that this one hears and, unless that leaves none, that hear all the others.
+  NodeSet update_tracker_links();
   void update_summary();
 
   Environment& environment_;
@@ -89,6 +92,8 @@ class HealthMonitor {
   Instant basis_ = kNever;
   /// When a new session could last have reached this node.
   Instant insert_time_ = kNever;
+  /// When this tracker last heard every one that another voter names as usable.
+  Instant fully_connected_time_ = kNever;
   Instant ready_since_ = Instant::max();
   Instant routed_since_ = Instant::max();
   /// After a cancelled leave, the node serves only once a verified peer has answered its new incarnation.

@@ -1,6 +1,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "replication/model/timing.h"
 #include "tests/unit/replication/test_cluster.h"
 
@@ -77,6 +79,58 @@ TEST(NonVotingTrackerTest, TrackersThatCannotHearEachOtherOwnNoFlows) {
   cluster.cut_links.clear();
   cluster.run_for(200ms);
   for (const NodeId tracker : {0, 1, 2, 3, 4}) EXPECT_EQ(get_owners(tracker), 0b11111);
+}
+
+TEST(FlowOwnerTest, PrimaryAndATrackerThatCannotHearEachOtherOwnNoFlows) {
+  for (const NodeId offset : {1, 2, 3}) {
+    SCOPED_TRACE(offset);
+    TestCluster cluster{3, 3};
+    cluster.options.roster.nodes.at(3).kind = NodeKind::kNonVotingTracker;
+    cluster.start_all();
+    cluster.run_for(1s);
+    const NodeId primary = cluster.get_primary();
+    const auto cut_tracker = static_cast<NodeId>((primary + offset) % 4);
+    const auto have_owners = [&](const NodeSet& owners) {
+      const auto has_owners = [&](NodeId id) { return cluster.get_node(id).lease.usable_trackers == owners; };
+      return std::ranges::all_of(std::array<NodeId, 4>{0, 1, 2, 3}, has_owners);
+    };
+    const auto is_ready = [&] { return cluster.get_node(cut_tracker).get_status().health == Health::kReady; };
+    cluster.cut_link(primary, cut_tracker);
+    cluster.run_for(600ms);
+    // The mirror reaches `cut_tracker` for as long as it is ready.
+    ASSERT_TRUE(is_ready());
+    const NodeSet connected_trackers = NodeSet(0b1111).reset(primary).reset(cut_tracker);
+    ASSERT_TRUE(cluster.run_until([&] { return !is_ready() || !have_owners(connected_trackers); }));
+    EXPECT_FALSE(is_ready());
+    cluster.run_for(200ms);
+    EXPECT_EQ(cluster.get_node(primary).lease.usable_trackers, NodeSet(0b1111).reset(cut_tracker));
+    cluster.cut_links.clear();
+    EXPECT_TRUE(cluster.run_until([&] { return have_owners(0b1111); }, 1s));
+  }
+}
+
+TEST(FlowOwnerTest, TrackersAgreeOnOwnersWhileTwoAreCutOffFromThePrimary) {
+  for (const NodeId offset : {1, 4}) {
+    SCOPED_TRACE(offset);
+    TestCluster cluster{3, 4};
+    for (const NodeId id : {3, 4}) cluster.options.roster.nodes.at(id).kind = NodeKind::kNonVotingTracker;
+    cluster.start_all();
+    cluster.run_for(1s);
+    const NodeId primary = cluster.get_primary();
+    const NodeId cut_tracker = offset == 4 ? offset : static_cast<NodeId>((primary + offset) % 3);
+    cluster.cut_link(primary, 3);
+    cluster.cut_link(primary, cut_tracker);
+    cluster.run_for(600ms);
+    for (const NodeId tracker : {0, 1, 2, 3, 4}) {
+      EXPECT_EQ(cluster.get_node(tracker).lease.usable_trackers,
+                NodeSet(0b11111).reset(primary).reset(3).reset(cut_tracker));
+    }
+  }
+}
+
+TEST_F(HealthTest, FailedBackupDoesNotDisplaceThePrimaryAsAnOwner) {
+  cut_off_node(get_backup(0));
+  EXPECT_FALSE(cluster.run_until([this] { return !cluster.get_node(primary).lease.usable_trackers.test(primary); }));
 }
 
 TEST_F(HealthTest, ReturningTrackerDisplacesNoOwner) {

@@ -8,6 +8,10 @@
 namespace seawall::replication {
 namespace {
 
+bool has_live_session(TestCluster& cluster, const SessionKey& key) {
+  return cluster.get_node(0).table.find(key).has_value();
+}
+
 TEST(KnownClockIssues, FilterWhoseClockStoppedIsNotReadyWithAnOldTable) {
   constexpr NodeId kFilter = 3;
   TestCluster cluster{3, 3};
@@ -20,6 +24,53 @@ TEST(KnownClockIssues, FilterWhoseClockStoppedIsNotReadyWithAnOldTable) {
   const TestNode& filter = *paused.mapped();
   ASSERT_EQ(filter.table.get_counts().total, 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(filter.lease.get_health(stopped_time), Health::kReady), "stopped_time");
+}
+
+TEST(KnownClockIssues, CutOffTrackerWhoseClockStoppedRevivesNoSession) {
+  constexpr NodeId kTracker = 3;
+  constexpr Duration kPauseDuration = 4s;
+  TestCluster cluster{3, 3};
+  cluster.options.roster.nodes.at(kTracker).kind = NodeKind::kNonVotingTracker;
+  cluster.limits.timeouts.fill(1s);
+  cluster.start_all();
+  for (const auto& [peer, node] : cluster.nodes) cluster.cut_link(kTracker, peer);
+  cluster.run_for(8s);
+  const std::array entries{
+      SessionEntry{{Address::from_ipv4(1), Address::from_ipv4(2)}, {.proof = ProofLevel::kStrong}}};
+  for (const NodeId tracker : {NodeId{0}, kTracker}) {
+    cluster.get_node(tracker).replica.submit_inserts(entries, InsertKind::kConfirmed, cluster.now);
+  }
+  auto paused = cluster.nodes.extract(kTracker);
+  const Instant resume_time = cluster.now + kPauseDuration;
+  ASSERT_TRUE(cluster.run_until([&] { return has_live_session(cluster, entries[0].key); }));
+  cluster.run_for(resume_time - cluster.now);
+  ASSERT_FALSE(has_live_session(cluster, entries[0].key));
+
+  paused.mapped()->clock_lag = kPauseDuration;
+  cluster.nodes.insert(std::move(paused));
+  cluster.cut_links.clear();
+  const bool is_revived = cluster.run_until([&] { return has_live_session(cluster, entries[0].key); }, 3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_revived), "is_revived");
+}
+
+TEST(KnownClockIssues, SessionExpiresWithinItsBoundAfterASlowRecovery) {
+  constexpr auto kIdleTimeout = 1s;
+  constexpr Duration kLoadDuration = 2s;
+  TestCluster cluster{2, 2};
+  cluster.limits.timeouts.fill(kIdleTimeout);
+  cluster.start_all();
+  const SessionEntry entry{{Address::from_ipv4(1), Address::from_ipv4(2)}, {.proof = ProofLevel::kStrong}};
+  cluster.get_node(0).replica.submit_inserts(std::array{entry}, InsertKind::kConfirmed, cluster.now);
+  ASSERT_TRUE(cluster.run_until([&] { return has_live_session(cluster, entry.key); }));
+
+  cluster.kill_node(1);
+  cluster.run_for(100ms);
+  cluster.start_node(1).replica.set_table_writable(false);
+  const Instant expiry_deadline = cluster.now + 2 * kIdleTimeout + 2s;
+  cluster.run_for(kLoadDuration);
+  cluster.get_node(1).replica.set_table_writable(true);
+  ASSERT_TRUE(cluster.run_until([&] { return !has_live_session(cluster, entry.key); }, 10s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(cluster.now, expiry_deadline), "expiry_deadline");
 }
 
 }  // namespace

@@ -15,15 +15,16 @@ TestNode::TestNode(TestCluster& cluster, const ReplicaOptions& options)
       replica(options, table, *this, cluster.now) {}
 
 void TestNode::run_step(Instant now) {
+  now -= clock_lag;
   for (const auto& input : std::exchange(inputs_, {})) input(now);
-  while (!deliveries_.empty() && deliveries_.begin()->first <= now)
+  while (!deliveries_.empty() && deliveries_.begin()->first <= now + clock_lag)
     deliveries_.extract(deliveries_.begin()).mapped()(now);
   if (are_workers_running) replica.on_workers_passed(now);
   replica.on_routing_changed(routing, now);
   replica.on_timer(now);
 }
 
-Status TestNode::get_status() const { return replica.get_status(cluster_.now); }
+Status TestNode::get_status() const { return replica.get_status(cluster_.now - clock_lag); }
 
 void TestNode::send(NodeId target, Channel channel, SharedBytes message) {
   if (has_wire_version_1) message = downgrade_message(message);

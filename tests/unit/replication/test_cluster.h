@@ -74,6 +74,8 @@ class TestNode final : public Environment {
   bool can_load_rules = true;
   bool has_wire_version_1 = false;
   Duration rule_store_delay{};
+  /// The node's clock is behind that of the cluster by this much.
+  Duration clock_lag{};
   bool are_workers_running = true;
   uint64_t submitted_refresh_bytes = 0;
 };

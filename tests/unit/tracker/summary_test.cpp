@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <random>
@@ -105,6 +106,15 @@ TEST_F(SummaryRouterTest, ResendsExactlyTheSummariesOfAFailedOwner) {
   EXPECT_THAT(merge_deliveries(deliver_resent_summaries(router, Instant{3s})), testing::IsEmpty());
   router.set_trackers(cluster, 0b011, Instant{5s});
   EXPECT_EQ(merge_deliveries(deliver_resent_summaries(router, Instant{5s})), lost);
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST_F(SummaryRouterTest, SummariesSurviveTheTrackerThatReceivedTheirPackets) {
+  SummaryRouter router = make_router(2, 0b111);
+  Deliveries deliveries = deliver_summaries(router, 2, Instant{3s});
+  deliveries.erase(cluster.nodes[2].summary_address);
+  const size_t surviving_count = merge_deliveries(deliveries).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(surviving_count, summaries.size()), "surviving_count");
 }
 
 TEST_F(SummaryRouterTest, ResendsWhatItKeptWhileItKnewNoOtherTracker) {
