@@ -228,3 +228,15 @@ independent check failed 5 of 5 runs under TSan on 3 cores.
 The real-time unit tests ran 20 times each at idle priority, and 10 times while they were stopped repeatedly for 50 or 130 ms, without a timing failure.
 That was after [the fix for a stalled receiver](peer-links.md#a-stalled-receiver). Other runs showed two more causes of flakes: the kernel returned one free
 port twice, and the independent check's fast player sent one packet per loop iteration, which left its check without samples.
+
+## Sanitizer runs on aa9ee54 and 7641575
+
+Both builds shared 4 cores, at a load average of 50 to 120. No sanitizer reported anything, and no test failed. No scenario of the lab and no
+independent check ran.
+
+| Commit | Tests | ASan, UBSan | TSan |
+|---|---|---|---|
+| aa9ee54 | CTest, with the filter of `scripts/sanitize`, and without the two long campaigns | 30 of 31; `simulation` was stopped after 22 tests | 30 of 31; `simulation` was stopped after 3 tests |
+| aa9ee54 | `test_link_faults.py`, `test_timeout_classes.py`, `test_node_lifecycle.py`, `test_tcp_challenge.py` | 42 passed, 5 expected failures | The same |
+| 7641575 | `node_test`, `test_drain_faults.py` | 48 and 3 passed | The same |
+| 7641575 | 14 files of system tests: lifecycle, timeout classes, companions, rule changes, durability, restarts, cluster changes, upgrades and sessions | 130 passed, 2 expected failures | 84 passed, 2 expected failures; stopped in `test_cluster_changes.py`, before upgrades and sessions |
