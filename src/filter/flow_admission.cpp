@@ -219,13 +219,12 @@ void FlowAdmission::admit_packet(Candidate& candidate) {
   spender_.select_budget(candidate, static_cast<TrafficClass>(static_cast<int>(TrafficClass::kProvisional) +
                                                               static_cast<int>(entry->kind)));
   spender_.add_load(candidate);
-  if (entry->kind == FlowCache::EntryKind::kActiveFlow) {
-    candidate.reason = admit_active_flow(candidate, entry->priority.rank);
-  } else {
-    candidate.reason = spender_.charge_admitted_flow(
+  candidate.reason = spender_.charge_without_repayment([&] {
+    if (entry->kind == FlowCache::EntryKind::kActiveFlow) return admit_active_flow(candidate, entry->priority.rank);
+    return spender_.charge_admitted_flow(
         candidate, *entry,
         !entry->is_in_handshake() && is_heavy(*candidate.packet, *candidate.service->limits, candidate.flow_hash));
-  }
+  });
   return true;
 }
 

@@ -21,7 +21,7 @@ namespace seawall::filter {
 ///
 /// A filter that gains its share has full buckets, although its predecessor or its peers may have spent those tokens.
 /// In the slow start that follows, the tolerances above 0.3 s grow gradually and a contended token costs twice as much,
-/// which repays the whole burst. Traffic that contends for no budget is unaffected.
+/// which repays the whole burst. Traffic that contends for no budget is unaffected, and admitted flows repay nothing.
 ///
 /// A packet may need tokens of several buckets. add_charge only reads, and commit_charges takes them all, so a refusal
 /// writes nothing and wastes no token.
@@ -43,6 +43,15 @@ class Limiter {
     const BucketTime level_step = std::exchange(level_step_, kLevelStepMin);
     const auto result = charge_packet();
     level_step_ = level_step;
+    return result;
+  }
+
+  /// Returns the result of `charge_packet`, whose tokens have their normal cost unless its rank is kOverAllowance.
+  /// The tolerances stay those of the slow start, which keeps the order of the ranks.
+  auto waive_repayment(auto charge_packet) {
+    is_repayment_waived_ = true;
+    const auto result = charge_packet();
+    is_repayment_waived_ = false;
     return result;
   }
 
@@ -71,9 +80,10 @@ class Limiter {
       }
     }
     SEAWALL_ASSERT(charge_count_ < charges_.size());
+    const uint32_t repayment_factor = is_repayment_waived_ && priority.rank < Rank::kOverAllowance ? 1 : factor;
     charges_[charge_count_++] = {
         &bucket.total, reserve,
-        factor * (token_count == 1 ? token_cost : compute_cost(rate, filters_in_use_, token_count))};
+        repayment_factor * (token_count == 1 ? token_cost : compute_cost(rate, filters_in_use_, token_count))};
     return true;
   }
 
@@ -197,6 +207,7 @@ class Limiter {
 
   BucketTime now_ = 0;
   BucketTime level_step_ = kLevelStepMin;  ///< Lower only during a slow start.
+  bool is_repayment_waived_ = false;
   uint32_t filters_in_use_ = 1;
   size_t charge_count_ = 0;
   /// A new flow needs the most: three of its service, two of its server and three of the site.

@@ -76,6 +76,26 @@ TEST(SlowStart, AdmitsVerifiedPlayersDuringAFlood) {
   }
 }
 
+TEST(SlowStart, DropsNoPacketOfAdmittedFlowsBesideAHeavyHost) {
+  constexpr uint32_t kPlayerCount = 100;
+  for (const HintKind kind : {HintKind::kActiveFlow, HintKind::kProvisionalFlow}) {
+    TestFilter test(
+        "[limits.default]\nactive_packets_per_second = 2500\npackets_per_second = 2500\nsession_cap = 'off'");
+    test.context.share_start_time = test.context.now;
+    const auto make_packet = [](uint32_t index) { return make_udp(make_spoofed_address(index), 1); };
+    for (uint32_t index = 0; index <= kPlayerCount; ++index) {
+      test.state.add_hints(std::array{Hint{TestFilter::make_key(make_packet(index)), kind}}, test.context.now);
+    }
+    // The players use 80% of the budget.
+    int dropped_count = 0;
+    for (uint32_t number = 0; number < 4000; ++number) {
+      test.send_traffic(50'000, 500us, [&](uint32_t) { return make_packet(kPlayerCount); });
+      dropped_count += int{!test.is_forwarded(make_packet(number % kPlayerCount))};
+    }
+    EXPECT_EQ(dropped_count, 0) << "HintKind " << static_cast<int>(kind);
+  }
+}
+
 TEST(SlowStart, LeavesTheFragmentsOfASessionTheirWholeBurst) {
   const auto count_forwarded = [](Duration share_age) {
     TestFilter test("[limits.default]\nfragment_packets_per_second = 40");
