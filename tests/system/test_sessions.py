@@ -19,7 +19,7 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any
 
-from local_cluster import LocalCluster, run_seawall, wait_until
+from local_cluster import LocalCluster, pause_process, run_seawall, wait_until
 from probe_network import ENCAPSULATION
 
 SERVER = ("198.51.100.7", 27015)
@@ -147,6 +147,30 @@ def test_history_omits_a_later_session_whose_start_one_tracker_missed(cluster: L
     assert cluster.run_json("sessions", "history", "--until", "1h")["sessions"] == []
     (session,) = cluster.run_json("sessions", "history", "--until", "0s")["sessions"]
     assert session["state"] == "live" and session["start"] is not None
+
+
+def test_history_lists_a_session_once_after_a_running_tracker_reloads(
+    create_cluster: Callable[..., LocalCluster], tmp_path: Path
+) -> None:
+    cluster = create_cluster("--filters", 2, "--max-sessions", 500_000).start()
+    player, others = tmp_path / "player.csv", tmp_path / "others.csv"
+    rows = (f"tcp,12.0.0.{index % 256},{1024 + index // 256},198.51.100.7,22,strong,tcp\n" for index in range(350_000))
+    others.write_text(HEADER + "".join(rows))  # More than the log that a donor retains.
+
+    tracker = cluster.get_nodes()["tracker-3"]
+    pause_process(tracker["pid"])
+    try:
+        cluster.run("sessions", "import", others)
+        for value in ("weak,udp", "strong,tcp"):  # The second one moves the session's expiry, as a refresh does.
+            player.write_text(f"{HEADER}udp,192.0.2.1,1000,198.51.100.7,27015,{value}\n")
+            cluster.run("sessions", "import", player)
+    finally:
+        os.kill(tracker["pid"], signal.SIGCONT)
+    wait_until(lambda: cluster.get_nodes()["tracker-3"].get("session_count") == 350_001)
+    cluster.wait_until_ready()
+    assert cluster.get_nodes()["tracker-3"]["counters"]["snapshots_started"] > tracker["counters"]["snapshots_started"]
+    sessions = cluster.run_json("sessions", "history", "--client", "192.0.2.1")["sessions"]
+    assert [(session["state"], session["start"] is not None) for session in sessions] == [("live", True)]
 
 
 def test_history_says_when_it_omits_site_events(cluster: LocalCluster) -> None:

@@ -42,7 +42,7 @@ void HistoryRecorder::start_writer() {
 void HistoryRecorder::stop_writer() { thread_ = {}; }
 
 void HistoryRecorder::on_changes(ByteView added, ByteView removed) {
-  if (!is_recording_) return;
+  if (!is_recording_ || is_reloading_) return;
   const std::lock_guard lock(mutex_);
   if (pending_size_ > kPendingSizeMax) {
     lost_count_.fetch_add(count_entries(added) + count_entries(removed), std::memory_order_relaxed);
@@ -57,6 +57,7 @@ void HistoryRecorder::on_changes(ByteView added, ByteView removed) {
 void HistoryRecorder::on_event(const replication::Event& event) {
   using enum replication::EventKind;
   is_recording_ = is_recording_ || event.kind == kVerified || event.kind == kHealthChanged;
+  if (event.kind == kSnapshotStarted || event.kind == kVerified) is_reloading_ = event.kind == kSnapshotStarted;
   const std::lock_guard lock(mutex_);
   const bool is_frequent =
       event.kind == kMessageRejected || event.kind == kRulesStored || event.kind == kRulesActivated;

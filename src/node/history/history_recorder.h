@@ -46,6 +46,9 @@ class HistoryRecorder final : public SessionListener {
   DiskFileSystem file_system_;
   /// False while the table is first loaded: those sessions did not start now. Only the replication thread uses it.
   bool is_recording_ = false;
+  /// True from the start of a snapshot until the table is verified. A refresh then looks like a start, and an outdated
+  /// entry like an end. Only the replication thread uses it.
+  bool is_reloading_ = false;
 
   std::mutex mutex_;  ///< Guards the next two members. Never held during I/O.
   std::vector<storage::HistoryBlock> pending_blocks_;

@@ -1,0 +1,15 @@
+# witness-7: the history reported live sessions as expired after a running tracker had reloaded
+
+**Found by:** a model tester (witness).
+
+**Symptom:** A tracker was paused until it needed a snapshot. Each busy session that had started meanwhile was listed twice: as `live`, and as
+`expired` without an end.
+
+**Cause:** The recorder ignored only the first load of the table. In a later one it recorded each missing session as a start, with a refreshed
+value that matched no other tracker's record.
+
+**Fix:** It records no start or end from the start of any snapshot until the table is verified, which queries already assumed. The other
+trackers' records fill the gap, as after a restart.
+
+**Test:** `test_history_lists_a_session_once_after_a_running_tracker_reloads`. Its first two versions passed without the fix: the paused
+tracker's socket still received the start, and importing an equal row again did not change the stored value.
