@@ -97,7 +97,7 @@ void Replica::Parts::handle_reply(NodeId source, const Reply& reply) {
 // Each step is level-triggered: it compares the state with what it should be, so a lost message needs no separate
 // repair path. A step follows those whose results it reads, so that a change takes effect within one call:
 // 1. the table, the roster and the view, which every later step reads;
-// 2. the rules, then health, which needs the running rules and decides whether dirty bits may be cleared;
+// 2. the rules and the extra sessions, then health, which needs both and decides whether dirty bits may be cleared;
 // 3. submissions and requests, then the primary's decisions on them;
 // 4. the streams and polls, which publish all of the above;
 // 5. bulk transfers and the disk, last so that they never delay a poll.
@@ -112,6 +112,7 @@ void Replica::Parts::advance_protocols() {
     primary.emplace(core, rule_library, *plan);
   subscriber.update_subscription();
   rule_runner.update_rules();
+  extra_sessions.update_transfers();
   health.update_health();
   observer.collect_refreshes(health.get_ready_since());
   restart_monitor.follow_members();

@@ -38,7 +38,9 @@ bool ExtraSessionExchange::must_fetch_from(NodeId node) const {
          summary.wire_version && store_.is_verified() && summary.applied.view == store_.get_applied().view;
 }
 
-void ExtraSessionExchange::request_parts() {
+void ExtraSessionExchange::update_transfers() {
+  local_.unfetched_holders.reset();
+  local_.first_unfetched_holders.reset();
   if (local_.summary.is_current || !peers_.is_filter(peers_.get_local_id())) return transfers_.clear();
   std::erase_if(transfers_, [this](const auto& item) {
     const auto& [holder, transfer] = item;
@@ -48,11 +50,22 @@ void ExtraSessionExchange::request_parts() {
     if (!must_fetch_from(node.id) || !peers_.can_fetch_from(node.id)) continue;
     const auto [position, is_new] = transfers_.try_emplace(node.id);
     Transfer& transfer = position->second;
-    if (is_new) transfer = {peers_.get_peer(node.id).summary.incarnation, {.nonce = environment_.draw_token()}};
-    if (transfer.is_complete || clock_.is_recent(transfer.request_time, kPeerTimeout)) continue;
+    if (is_new) {
+      transfer = {.holder_incarnation = peers_.get_peer(node.id).summary.incarnation,
+                  .request = {.nonce = environment_.draw_token()},
+                  .is_first = !local_.summary.has_extra_sessions};
+    }
+    local_.unfetched_holders.set(node.id, !transfer.is_complete);
+    local_.first_unfetched_holders.set(node.id, !transfer.is_complete && transfer.is_first);
+  }
+}
+
+void ExtraSessionExchange::request_parts() {
+  for (auto& [holder, transfer] : transfers_) {
+    if (!local_.unfetched_holders.test(holder) || clock_.is_recent(transfer.request_time, kPeerTimeout)) continue;
     if (!clock_.poll_timer(step_time_, get_step_interval(Pace::kFull))) return;
     transfer.request_time = step_time_ = clock_.get_now();
-    outbox_.send(node.id, transfer.request, Channel::kBulk);
+    outbox_.send(holder, transfer.request, Channel::kBulk);
   }
 }
 

@@ -17,12 +17,15 @@ class ExtraSessionExchange {
 
   void handle_request(NodeId source, const ExtraSessionRequest& request);
   void handle_part(NodeId source, const ExtraSessionPart& part);
+  /// Starts and ends transfers, and publishes the incomplete ones in LocalState.
+  void update_transfers();
   void request_parts();
 
  private:
   struct Transfer {
     uint64_t holder_incarnation = 0;
     ExtraSessionRequest request;
+    bool is_first = false;          ///< See LocalState::first_unfetched_holders.
     Instant request_time = kNever;  ///< kNever until `request` has been sent.
     bool is_complete = false;
   };
@@ -34,7 +37,7 @@ class ExtraSessionExchange {
   Clock& clock_;
   Store& store_;
   const PeerTable& peers_;
-  const LocalState& local_;
+  LocalState& local_;
   Outbox& outbox_;
   std::map<NodeId, Transfer> transfers_;
   Instant step_time_ = kNever;

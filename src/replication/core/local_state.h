@@ -39,6 +39,10 @@ class LocalState {
   uint64_t ready_rule_version_min = UINT64_MAX;
   /// Written by RuleRunner: a recovery awaits the log's stored rule set, and too few nodes have stored it in time.
   bool is_recovery_stalled = false;
+  /// Written by ExtraSessionExchange: the reachable nodes whose extra sessions this filter is still fetching.
+  NodeSet unfetched_holders;
+  /// The subset that offered them before this filter had any. The others may hold only copies of its own.
+  NodeSet first_unfetched_holders;
   /// Written by Drain: this drained filter serves as a degraded one, because it knows of no replacement.
   bool is_standby = false;
   bool has_worker_backlog = false;

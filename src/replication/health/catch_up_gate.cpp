@@ -30,11 +30,13 @@ void CatchUpGate::handle_reply(NodeId source, const Reply& reply) {
 }
 
 NodeSet CatchUpGate::find_peers_ahead() const {
-  NodeSet nodes;
+  // If a router has no filter, a holder of extra sessions does not wait for nodes that may have copied them from it.
+  NodeSet nodes = local_.unfetched_holders;
+  if (nodes.any() && has_unserved_router()) nodes = local_.first_unfetched_holders;
   for (const auto& [node, targets] : targets_) {
     const auto reached = reached_times_.find(node);
     const bool is_followed = reached != reached_times_.end() && clock_.is_recent(reached->second, kDiscoveryTime);
-    nodes.set(node, !is_followed || clock_.has_elapsed(targets.front().time, kPeerTimeout));
+    if (!is_followed || clock_.has_elapsed(targets.front().time, kPeerTimeout)) nodes.set(node);
   }
   return nodes;
 }

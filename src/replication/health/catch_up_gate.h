@@ -30,7 +30,7 @@ class CatchUpGate {
   /// filter could replace it.
   [[nodiscard]] Instant get_caught_up_time() const { return caught_up_time_; }
   /// Returns the peers that are ahead of this node by more than a batch in flight: for kPeerTimeout, or ever since it
-  /// began to hear them.
+  /// began to hear them. Includes the peers whose extra sessions it is still fetching.
   [[nodiscard]] NodeSet find_peers_ahead() const;
 
  private:

@@ -208,6 +208,26 @@ TEST_F(ReloadTest, RestoredFilterThatIsAheadOfTheLastTrackerServesAllItsSessions
   EXPECT_EQ(count_sessions(), 1);
 }
 
+TEST_F(ReloadTest, ColdFilterFetchesExtraSessionsBeforeItServes) {
+  expire_sessions();
+  decltype(cluster.nodes) survivors;
+  survivors.insert(cluster.nodes.extract((cluster.get_primary() + 1) % 3));
+  survivors.insert(cluster.nodes.extract(kOtherFilter));
+  cluster.run_for(400ms);
+  ASSERT_EQ(cluster.insert_sessions(400, ProofLevel::kStrong), 400);
+  const std::vector<SharedBytes> image = make_image_without_log(cluster.get_node(kFilter));
+  cluster.nodes = std::move(survivors);
+  cluster.run_for(1s);
+  const TestNode& holder = start_from_image(kFilter, image);
+  ASSERT_TRUE(cluster.run_until([&] { return holder.get_status().health == Health::kDegraded; }));
+
+  cluster.link_delay = 20ms;
+  const TestNode& filter = cluster.start_node(kOtherFilter);
+  ASSERT_TRUE(cluster.run_until([&] { return filter.get_status().health == Health::kDegraded; }));
+  EXPECT_EQ(count_forwarded(kOtherFilter, kCapacity + 1, 400), 400);
+  EXPECT_FALSE(cluster.run_until([&] { return !holder.lease.is_serving || !filter.lease.is_serving; }, 2s));
+}
+
 TEST_F(ReloadTest, FilterConfirmsTheImageOfAVoterWithoutAPrimary) {
   const NodeId primary = cluster.get_primary();
   ASSERT_TRUE(cluster.run_until([&] {
