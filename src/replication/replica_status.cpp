@@ -55,6 +55,7 @@ Status Replica::get_status(Instant now) const {
       .stored_rule_version = std::max(self.disk_rules.version, state.stored_rules.version),
       .active_rule_version = state.active_rules.version,
       .running_rule_version = self.running_rule_version,
+      .site_rule_version = core.peers.find_site_rule_version(),
       .cluster_wire_version = core.peers.find_cluster_wire_version(),
       .routing = core.local.routing,
       .is_mirror_silent = parts_->health.get_lease().is_mirror_silent,

@@ -67,3 +67,23 @@ def test_stored_rule_version_is_the_one_on_disk(cluster: LocalCluster) -> None:
     cluster.run("rules", "add-server", SERVER, "udp/1")
     wait_until(lambda: cluster.get_nodes()["filter-2"]["rule_version"] == 2)
     assert cluster.get_nodes()["filter-2"]["stored_rule_version"] == 1
+
+
+def test_tracker_does_not_deny_a_block_that_a_filter_runs(cluster: LocalCluster) -> None:
+    wait_until(lambda: all(node["stored_rule_version"] == 1 for node in cluster.get_nodes().values()))
+    partial_paths = [cluster.directory / f"data/tracker-{number}/rules.partial" for number in (1, 2, 3)]
+    for path in partial_paths:
+        path.mkdir()
+    block_path = f"/v1/rules/block?source={CLIENT}&for=1h&confirm=1"
+    assert cluster.send_admin_request("tracker-1", "POST", block_path)[0] == 503
+    wait_until(lambda: cluster.get_nodes()["filter-1"]["stored_rule_version"] == 2)
+    os.kill(cluster.get_nodes()["filter-1"]["pid"], signal.SIGKILL)  # Its next process runs the set on its disk.
+    wait_until(lambda: cluster.get_nodes()["filter-1"].get("rule_version") == 2)
+
+    def read_blocks() -> tuple[int, str]:
+        return cluster.send_admin_request("tracker-1", "GET", "/v1/rules/blocks")
+
+    wait_until(lambda: "filters run version 2" in read_blocks()[1])
+    for path in partial_paths:
+        path.rmdir()
+    wait_until(lambda: CLIENT in read_blocks()[1])

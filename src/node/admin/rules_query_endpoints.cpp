@@ -122,13 +122,21 @@ void wait_for_current_rules(AdminApi& api) {
       status = replica.get_status(now);
       const bool is_complete =
           status.health == replication::Health::kReady || (status.is_draining && status.is_current);
-      if (!version_min && is_complete && now - status.lag >= start_time) version_min = status.active_rule_version;
+      if (!version_min && is_complete && now - status.lag >= start_time) {
+        version_min = std::max(status.active_rule_version, status.site_rule_version);
+      }
     });
     // A restarted filter may run a set that is not active yet.
     const uint64_t version = status.running_rule_version;
     if (version_min && *version_min <= version && version <= status.active_rule_version) return;
     if (read_clock() - start_time >= kCurrentRulesTimeout) {
       if (version == 0) throw_missing_rules();
+      if (version_min && status.site_rule_version > status.active_rule_version) {
+        throw HttpError(kHttpUnavailable,
+                        fmt::format("filters run version {}, which too few nodes have stored; check the trackers' "
+                                    "disks. `seawall rules show {}` prints this node's set regardless",
+                                    status.site_rule_version, version));
+      }
       throw HttpError(kHttpUnavailable,
                       fmt::format("two voting trackers have not confirmed that this node's rule set is the active one; "
                                   "check `seawall status`. `seawall rules show {}` prints it regardless",

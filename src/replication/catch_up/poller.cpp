@@ -106,7 +106,8 @@ const SiteHealth& Poller::get_site_health() {
   site_time_ = clock_.get_now();
   site_ = {.wire_version = peers_.find_lowest_wire_version(),
            .used_filters = peers_.find_used_filters(),
-           .unrouted_filters = peers_.find_unrouted_filters()};
+           .unrouted_filters = peers_.find_unrouted_filters(),
+           .running_rule_version = site_.running_rule_version};
   NodeSet serving_trackers;
   NodeSet& drained_filters = site_.drained_filters.emplace();
   for (const RosterEntry& node : peers_.get_roster().nodes) {

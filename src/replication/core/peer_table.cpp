@@ -107,6 +107,16 @@ uint8_t PeerTable::find_cluster_wire_version() const {
   return version;
 }
 
+uint64_t PeerTable::find_site_rule_version() const {
+  uint64_t highest = 0;
+  for (const RosterEntry& node : roster_.nodes) {
+    const Peer& peer = get_peer(node.id);
+    const uint64_t version = peer.site.running_rule_version.value_or(0);
+    if (is_reachable(node.id) && version <= peer.summary.loaded_rule_version) highest = std::max(highest, version);
+  }
+  return highest;
+}
+
 void PeerTable::set_local_routers(const std::vector<uint64_t>& router_ids) {
   if (std::ranges::mismatch(router_ids, router_ids_).in1 != router_ids.end()) router_ids_ = router_ids;
 }

@@ -76,6 +76,9 @@ class PeerTable {
   [[nodiscard]] uint8_t find_lowest_wire_version() const;
   /// The same, including the nodes that the reachable voters have heard.
   [[nodiscard]] uint8_t find_cluster_wire_version() const;
+  /// Returns the highest rule version that a reachable peer has heard a node run, and that is at most the version which
+  /// that peer has compiled. It exceeds the active version if filters have run a set that too few nodes can store.
+  [[nodiscard]] uint64_t find_site_rule_version() const;
 
   void set_roster(const Roster& roster);
   void set_local_routers(const std::vector<uint64_t>& router_ids);

@@ -136,7 +136,7 @@ struct SiteHealth {
   Version2Field<NodeSet> used_filters;
   /// See PeerTable::find_unrouted_filters.
   Version2Field<NodeSet> unrouted_filters;
-  /// The highest version that the nodes run which the voter hears.
+  /// The highest version that the voter has heard a node run. It does not decrease when that node fails.
   Version2Field<uint64_t> running_rule_version;
 };
 

@@ -48,15 +48,11 @@ void RuleRunner::update_gate() {
   // The first set may arrive much later, so the minimum is computed again until then.
   const uint64_t earlier_min = is_gate_final_ ? 0 : version_min_.value_or(0);
   if (!is_gate_final_ && (is_discovering || !has_rule_witnesses())) return version_min_.reset();
-  uint64_t highest = std::max(earlier_min, local_.summary.disk_rules.version);
+  uint64_t highest = std::max({earlier_min, local_.summary.disk_rules.version, peers_.find_site_rule_version()});
   bool is_voter_missing = false;
   for (const RosterEntry& node : peers_.get_roster().nodes) {
     if (peers_.is_reachable(node.id)) {
-      const Peer& peer = peers_.get_peer(node.id);
-      highest = std::max(highest, peer.summary.get_held_rule_version());
-      // The filters may run a set that this peer has compiled but cannot store.
-      if (peer.site.running_rule_version.value_or(0) == peer.summary.loaded_rule_version)
-        highest = std::max(highest, peer.summary.loaded_rule_version);
+      highest = std::max(highest, peers_.get_peer(node.id).summary.get_held_rule_version());
     } else {
       is_voter_missing |= node.kind == NodeKind::kVoter;
     }

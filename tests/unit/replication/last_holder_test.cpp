@@ -39,6 +39,30 @@ TEST_F(LastHolderTest, RestartedVotersWithFullDisksRecoverWithoutTheOperator) {
   for (const NodeId filter : {3, 4, 5}) EXPECT_EQ(cluster.get_node(filter).running_rules.id.version, 2);
 }
 
+TEST_F(LastHolderTest, FiltersKeepAnUnstoredSetAfterAllLoseTheirDisks) {
+  start_cluster(10s);
+  for (const NodeId voter : {0, 1, 2}) cluster.get_node(voter).rule_store_delay = 1h;
+  const auto edit_rules = [](Replica& replica, RequestId request, Instant now) {
+    replica.edit_rules(request, std::make_shared<const Bytes>(1, 1), now);
+  };
+  ASSERT_EQ(cluster.run_request(kFilter, edit_rules).outcome, RequestOutcome::kUnavailable);
+  for (const NodeId voter : {0, 1, 2}) cluster.start_node(voter).rule_store_delay = 1h;
+  ASSERT_TRUE(cluster.run_until([this] { return cluster.are_all_ready(); }, 30s));
+  ASSERT_EQ(cluster.get_node(kFilter).running_rules.id.version, 2);
+  EXPECT_EQ(cluster.get_node(0).get_status().site_rule_version, 2);  // Reads of the rules wait for this version.
+
+  for (const NodeId filter : {3, 4, 5}) cluster.kill_node(filter);
+  cluster.run_for(1s);
+  for (const NodeId filter : {3, 4, 5}) cluster.start_node(filter).rule_store_delay = 1s;
+  EXPECT_TRUE(cluster.run_until([this] {
+    for (const NodeId filter : {3, 4, 5}) {
+      if (cluster.get_node(filter).running_rules.id.version == 1) return true;
+    }
+    return cluster.are_all_ready();
+  }));
+  for (const NodeId filter : {3, 4, 5}) EXPECT_EQ(cluster.get_node(filter).running_rules.id.version, 2);
+}
+
 TEST_F(LastHolderTest, FilterCatchesUpOrWithdrawsWhenTheOnlyHolderResumes) {
   constexpr NodeId kHolder = 5;
   const auto pause_holder = [&](Duration duration) {
