@@ -140,3 +140,12 @@ These remain **open**:
 - Only unit tests cover the slow start and the hold for class moves, each side with a stub of the other. No test fails if a node does not pass
   `share_start_time` to its workers, or reports a scan as complete too early. The former was checked once on real nodes.
 - `test_a_next_hop_without_bird_keeps_the_traffic_if_no_probe_returns` is an expected failure that may also pass.
+
+## Review of 16ee08e
+
+A model reviewer who had not written it read that commit's changes to existing tests. None became weaker.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `EditRecordTest::push_copy` | It also sends the copy's `unrecorded_version` | **As strict.** The command and the API send that key for the same text, and no assertion changed. Without it, the push stands for a copy from 0.1.0, which [has other rules now](restarts-2-older-copy.md) and is a case of `NoOlderVersionUndoesAnUnrecordedEditUnconfirmed`. |
+| `PushMerge.MatchesTheModel` | Each push also runs with `--servers keep` on a copy of the editor, and is rolled back | **Stricter.** The addition draws no number from the test's generator, so the seeds give the same steps. The model and the former comparisons are the same. |

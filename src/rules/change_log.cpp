@@ -64,12 +64,31 @@ size_t get_bitmap_size(const Spec& spec) {
   return (spec.servers.size() + spec.rules.size() + spec.modes.size() + 7) / 8;
 }
 
-/// Each has one bit per item, for the member of Origin with the same name.
+Bytes encode_versions(const std::map<uint64_t, uint64_t>& versions) {
+  Bytes encoded;
+  for (const auto& [key, version] : versions) {
+    ByteWriter(encoded).write(key);
+    ByteWriter(encoded).write(version);
+  }
+  return encoded;
+}
+
+std::map<uint64_t, uint64_t> decode_versions(ByteView encoded) {
+  std::map<uint64_t, uint64_t> versions;
+  for (ByteReader reader(encoded); reader.get_remaining_size() != 0;) {
+    const auto key = reader.read<uint64_t>();
+    versions[key] = reader.read<uint64_t>();
+  }
+  return versions;
+}
+
+/// Each has one bit or number per item, for the member of Origin with the same name.
 struct OriginBitmaps {
   explicit OriginBitmaps(size_t size) : is_edit(size), is_set_by_push(size) {}
 
   Bytes is_edit;
   Bytes is_set_by_push;
+  std::vector<uint64_t> restored_version;  ///< Without trailing zeros.
 };
 
 ChangeLog decode_with_bitmaps(ByteView encoded, uint64_t version, OriginBitmaps& bitmaps) {
@@ -87,6 +106,9 @@ ChangeLog decode_with_bitmaps(ByteView encoded, uint64_t version, OriginBitmaps&
   if (!decoder.is_at_end()) decoder(log.added_hash_count);
   log.unrecorded_version = log.has_unknown_origins ? log.complete_after_version : 1;
   if (!decoder.is_at_end()) decoder(log.unrecorded_version, bitmaps.is_set_by_push);
+  Bytes restored_versions;
+  if (!decoder.is_at_end()) decoder(bitmaps.restored_version, restored_versions);
+  log.restored_versions_by_hash = decode_versions(restored_versions);
   decoder.require_end();
   return log;
 }
@@ -141,6 +163,7 @@ void ChangeLog::add_replaced_item(uint64_t hash, Origin origin) {
   if (hashes.size() >= size_max)
     hashes.erase(hashes.begin(), hashes.begin() + static_cast<ptrdiff_t>(kEvictedHashCount * sizeof(hash)));
   ++added_hash_count;
+  restored_versions_by_hash.erase(hash);
   ByteWriter(hashes).write(hash);
 }
 
@@ -153,6 +176,25 @@ void ChangeLog::remove_replaced_items(std::vector<uint64_t> hashes) {
       if (!std::ranges::binary_search(hashes, hash)) ByteWriter(*list).write(hash);
     }
   }
+  const std::vector<uint64_t> recorded = list_replaced_items();
+  std::erase_if(restored_versions_by_hash,
+                [&](const auto& entry) { return !std::ranges::binary_search(recorded, entry.first); });
+}
+
+void ChangeLog::record_restored_edits(std::vector<uint64_t> hashes, uint64_t version, const ChangeLog& earlier) {
+  hashes = expand_identities(std::move(hashes));
+  for (const auto& [hash, restored_version] : restored_versions_by_hash) {
+    if (restored_version <= version) hashes.push_back(hash);
+  }
+  for (const uint64_t hash : hashes) {
+    const auto entry = earlier.restored_versions_by_hash.find(hash);
+    restored_versions_by_hash[hash] = entry == earlier.restored_versions_by_hash.end() ? version : entry->second;
+  }
+}
+
+bool ChangeLog::is_restored_edit_before(uint64_t hash, uint64_t version) const {
+  const auto entry = restored_versions_by_hash.find(hash);
+  return entry != restored_versions_by_hash.end() && entry->second <= version;
 }
 
 void ChangeLog::ensure_removals_recorded(std::span<const uint64_t> identities) {
@@ -254,9 +296,13 @@ Bytes encode_change_log(const ChangeLog& log, const Spec& spec) {
   visit_origins(spec, [&](size_t index, Origin origin) {
     bitmaps.is_edit[index / 8] |= (origin.is_edit ? 1 : 0) << index % 8;
     bitmaps.is_set_by_push[index / 8] |= (origin.is_set_by_push ? 1 : 0) << index % 8;
+    if (origin.restored_version == 0) return;
+    bitmaps.restored_version.resize(index);
+    bitmaps.restored_version.push_back(origin.restored_version);
   });
   return encode_fields(kChangeLogFormatVersion, log, bitmaps.is_edit, log.has_unknown_origins, log.was_copy_pushed,
-                       log.renames, log.added_hash_count, log.unrecorded_version, bitmaps.is_set_by_push);
+                       log.renames, log.added_hash_count, log.unrecorded_version, bitmaps.is_set_by_push,
+                       bitmaps.restored_version, encode_versions(log.restored_versions_by_hash));
 }
 
 ChangeLog decode_change_log(ByteView encoded, uint64_t version) {
@@ -273,6 +319,7 @@ ChangeLog decode_change_log(ByteView encoded, Spec& spec) {
   visit_origins(spec, [&](size_t index, Origin& origin) {
     const auto get_bit = [&](const Bytes& bitmap) { return (bitmap[index / 8] >> index % 8 & 1) != 0; };
     origin = {get_bit(bitmaps.is_edit), get_bit(bitmaps.is_set_by_push)};
+    if (index < bitmaps.restored_version.size()) origin.restored_version = bitmaps.restored_version[index];
   });
   spec.replaced_items = log.export_replaced_items();
   return log;

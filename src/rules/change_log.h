@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -54,11 +55,18 @@ struct ChangeLog {
   uint64_t added_hash_count = 0;      ///< Of both lists, including the hashes that they no longer have.
   /// The last version that was stored without a log, and so may be an unrecorded edit. No edit makes version 1.
   uint64_t unrecorded_version = 1;
+  /// The Origin::restored_version of each listed hash whose edit a rollback has restored.
+  std::map<uint64_t, uint64_t> restored_versions_by_hash;
 
   void add_record(ChangeRecord record);
   void add_replaced_item(uint64_t hash, Origin origin);
   /// Forgets `hashes`, of items that a push has replaced or removed after any edit.
   void remove_replaced_items(std::vector<uint64_t> hashes);
+  /// Records that a rollback to `version`, whose log was `earlier`, has restored the edits of `hashes`, and of the
+  /// hashes that earlier rollbacks restored from that version or an older one.
+  void record_restored_edits(std::vector<uint64_t> hashes, uint64_t version, const ChangeLog& earlier);
+  /// Returns whether a rollback has restored the edit of `hash` from `version` or an older one.
+  bool is_restored_edit_before(uint64_t hash, uint64_t version) const;
   /// Records each of the unlisted `identities` as removed by an edit, unless it already counts as such.
   void ensure_removals_recorded(std::span<const uint64_t> identities);
   /// Records the renames of a change. Both lists are sorted, and have all servers at the addresses that it touches.

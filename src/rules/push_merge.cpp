@@ -153,6 +153,18 @@ bool may_predate_unrecorded_edits(const ChangeLog& log, const Push& push) {
   return is_outdated_copy(log, push) || (log.has_unknown_origins && !(push.has_unknown_origins && log.was_copy_pushed));
 }
 
+/// Prepares a rollback to `version`, whose items are `restored_items`. An edit that an earlier rollback restored, and
+/// that is not newer than `version`, has no precedence over that version, so it counts as a file's item.
+template <typename Item>
+void prepare_rollback(uint64_t version, std::vector<Item>& current, std::vector<Item>& restored_items) {
+  for (Item& item : current) {
+    if (item.origin.restored_version != 0 && item.origin.restored_version <= version) item.origin = {};
+  }
+  for (Item& item : restored_items) {
+    if (item.origin.is_edit && item.origin.restored_version == 0) item.origin.restored_version = version;
+  }
+}
+
 }  // namespace
 
 bool may_lack_unrecorded_edits(const ChangeLog& log, const Push& push) {
@@ -181,12 +193,18 @@ void add_unrecorded_edit_hazard(std::string_view verb, std::span<const Server> s
       hazards);
 }
 
-Spec merge_push(const Spec& current, const ChangeLog& log, Spec file, const Push& push,
-                std::vector<std::string>& notes) {
+Spec merge_push(Spec current, const ChangeLog& log, Spec file, const Push& push, std::vector<std::string>& notes) {
   const uint64_t file_version = decode_header(push.encoded_spec).version;
   const bool may_lack_removals =
       push.is_rollback && !log.has_all_removals_after(file_version, decode_change_log(push.encoded_log, file_version));
-  MergeContext context{log.expand_identities(log.list_replaced_items()), push.is_rollback,
+  std::vector<uint64_t> replaced_hashes = log.list_replaced_items();
+  if (push.is_rollback) {
+    std::erase_if(replaced_hashes, [&](uint64_t hash) { return log.is_restored_edit_before(hash, file_version); });
+    if (push.server_choice != ServerChoice::kKeep) prepare_rollback(file_version, current.servers, file.servers);
+    prepare_rollback(file_version, current.rules, file.rules);
+    prepare_rollback(file_version, current.modes, file.modes);
+  }
+  MergeContext context{log.expand_identities(std::move(replaced_hashes)), push.is_rollback,
                        may_lack_removals && log.may_have_change_after(file_version, ChangeKind::kServers)};
   if (push.server_choice == ServerChoice::kMerge) {
     const bool may_remove_servers = !log.has_unknown_origins || !may_predate_unrecorded_edits(log, push);

@@ -15,9 +15,9 @@ namespace seawall::rules {
 /// A push does not undo edits. It keeps the servers, timed rules and modes that an edit set, and ignores the file's
 /// copies of those that an edit replaced or removed. Any other item of the file was written for this push, and applies.
 /// A rollback changes no item that an edit set last, and restores an edited item only where a push has overwritten it.
+/// An edit that a rollback restored stays only in a rollback to a version before that edit.
 /// Appends to `notes` where the result differs from the file, and what it removes.
-Spec merge_push(const Spec& current, const ChangeLog& log, Spec file, const Push& push,
-                std::vector<std::string>& notes);
+Spec merge_push(Spec current, const ChangeLog& log, Spec file, const Push& push, std::vector<std::string>& notes);
 
 /// Returns whether the file or the restored version of `push` may lack edits that release 0.1.0 made.
 bool may_lack_unrecorded_edits(const ChangeLog& log, const Push& push);

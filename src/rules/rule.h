@@ -88,6 +88,8 @@ struct RateLimit {
 struct Origin {
   bool is_edit = false;
   bool is_set_by_push = false;  ///< Only `--servers keep` has set `is_edit`, so a rollback may clear it.
+  /// If a rollback restored the edit, a version that had it before a push overwrote it. Otherwise 0.
+  uint64_t restored_version = 0;
 
   bool operator==(const Origin& /*other*/) const { return true; }
 };

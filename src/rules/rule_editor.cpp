@@ -238,6 +238,7 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
   // The edits that the restored version had recorded are in effect again.
   const std::vector<uint64_t> restored_hashes = log_.expand_identities(restored_log.list_replaced_items());
   std::vector<uint64_t> displaced_hashes = hash_displaced_items(spec_, merged);
+  if (push.is_rollback) log_.record_restored_edits(displaced_hashes, file_version, restored_log);
   std::erase_if(displaced_hashes, [&](uint64_t hash) { return std::ranges::binary_search(restored_hashes, hash); });
   log_.remove_replaced_items(std::move(displaced_hashes));
   log_.record_renames(spec_.servers, merged.servers);
@@ -416,7 +417,8 @@ void RuleEditor::apply_operation(const SetMode& setting, Attempt& attempt) {
   }
   auto position = std::ranges::lower_bound(spec_.modes, target->address, {}, &ServerMode::address);
   const bool is_listed = position != spec_.modes.end() && position->address == target->address;
-  if (is_listed ? position->mode == setting.mode && position->origin.is_edit : !setting.mode) return;
+  const bool is_edit_last = is_listed && position->origin.is_edit && position->origin.restored_version == 0;
+  if (is_listed ? position->mode == setting.mode && is_edit_last : !setting.mode) return;
   if (is_listed) {
     record_replaced_item(*position, /*is_removed=*/!setting.mode, log_);
     position = spec_.modes.erase(position);

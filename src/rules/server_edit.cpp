@@ -133,7 +133,8 @@ class Planner {
       const auto counterpart = std::ranges::find(servers, server.name, &Server::name);
       if (counterpart != servers.end() && *counterpart == server &&
           counterpart->origin.is_edit == server.origin.is_edit &&
-          counterpart->origin.is_set_by_push == server.origin.is_set_by_push) {
+          counterpart->origin.is_set_by_push == server.origin.is_set_by_push &&
+          counterpart->origin.restored_version == server.origin.restored_version) {
         ++kept_count;
         continue;
       }

@@ -289,6 +289,46 @@ TEST_F(EditRecordTest, RollbackOfAPushThatKeptTheServersReturnsThemToTheFile) {
   EXPECT_THAT(get_servers(), ElementsAre(bob));
 }
 
+TEST_F(EditRecordTest, RollbackOfARollbackRestoresThePushOverAnEdit) {
+  for (const bool is_removed : {false, true}) {
+    start_cluster({});
+    put_servers({alice});
+    ASSERT_EQ(apply_operation(SetMode{"10.0.0.9", Mode::kObserve}).error, "");
+    if (is_removed) {
+      remove_server("alice");
+      ASSERT_EQ(apply_operation(SetMode{"10.0.0.9", std::nullopt}).error, "");
+    }
+    const Push undo = make_rollback();
+    Spec file = make_spec(10, {make_server(1, "alice", 2)});
+    file.modes = {{parse_address("10.0.0.9"), Mode::kBypass}};
+    ASSERT_EQ(apply_operation(Push{encode(file)}).error, "");
+    const Push redo = make_rollback();
+    ASSERT_EQ(apply_operation(undo).error, "");
+    put_servers({bob});
+    ASSERT_EQ(apply_operation(redo).error, "");
+    EXPECT_THAT(get_servers(), ElementsAre(file.servers[0], bob));
+    EXPECT_EQ(editor.get_spec().modes, file.modes);
+  }
+}
+
+TEST_F(EditRecordTest, RollbackKeepsAnEditThatRepeatsARestoredOne) {
+  start_cluster({});
+  const SetMode setting{"10.0.0.9", Mode::kObserve};
+  put_servers({alice});
+  ASSERT_EQ(apply_operation(setting).error, "");
+  const Push undo = make_rollback();
+  Spec file = make_spec(10, {make_server(1, "alice", 2)});
+  file.modes = {{parse_address("10.0.0.9"), Mode::kBypass}};
+  ASSERT_EQ(apply_operation(Push{encode(file)}).error, "");
+  const Push redo = make_rollback();
+  ASSERT_EQ(apply_operation(undo).error, "");
+  put_servers({alice});
+  ASSERT_EQ(apply_operation(setting).error, "");
+  ASSERT_EQ(apply_operation(redo).error, "");
+  EXPECT_THAT(get_servers(), ElementsAre(alice));
+  EXPECT_EQ(editor.get_spec().modes.at(0).mode, Mode::kObserve);
+}
+
 TEST_F(EditRecordTest, FirstAttemptOfAnEditSurvivesAChangeWithoutALog) {
   const ChangeRequest request{.id = 1, .known_version = 1, .operation = ServerEdit{.added_servers = {alice}}};
   editor = RuleEditor(make_spec(2, {bob}), {});  // An edit at a node of release 0.1.0 overtakes the request.

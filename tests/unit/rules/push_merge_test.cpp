@@ -184,6 +184,83 @@ TEST(PushMerge, RepeatsUndoesAndRestoresAnyPushBesideRenames) {
       ASSERT_EQ(apply_change(after, operation).status, ChangeStatus::kUnchanged);
       ASSERT_EQ(apply_change(after, make_rollback(before)).error, "");
       ASSERT_EQ(describe_servers(after), describe_servers(before));
+      RuleEditor undone = editor;
+      for (int rollback_count = 0; rollback_count < 3; ++rollback_count) {
+        const RuleEditor restored_version = std::exchange(undone, after);
+        ASSERT_EQ(apply_change(after, make_rollback(restored_version)).error, "");
+        ASSERT_EQ(describe_servers(after), describe_servers(restored_version));
+      }
+    }
+  }
+}
+
+std::optional<Server> find_server(const RuleEditor& editor, uint32_t index) {
+  const std::vector<Server>& servers = editor.get_spec().servers;
+  const auto server = std::ranges::find(servers, fmt::format("server {}", index), &Server::name);
+  return server == servers.end() ? std::nullopt : std::optional(*server);
+}
+
+// A rollback keeps each edit that is in effect and newer than the restored version, and restores every other server.
+TEST(PushMerge, ChainsOfRollbacksMatchTheModel) {
+  struct Snapshot {
+    RuleEditor editor;
+    std::array<uint64_t, kServerCount> edit_versions{};  ///< Of the edit that is in effect, or 0.
+    /// The record of a removal ends when a push or a rollback replaces the server again, unless it restores that
+    /// record.
+    std::array<bool, kServerCount> has_removal_record{};
+  };
+  const Spec policy = make_policy();
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    std::mt19937 random(seed);
+    std::vector<Snapshot> history{{restore_backup(policy)}};
+    for (int step = 0; step < 25; ++step) {
+      SCOPED_TRACE(fmt::format("seed {}, step {}", seed, step));
+      const Snapshot before = history.back();
+      Snapshot after = before;
+      const uint64_t version = before.editor.get_spec().version + 1;
+      const uint32_t kind = random() % 8;
+      if (kind < 2) {
+        const uint32_t index = random() % kServerCount;
+        ServerEdit edit{.added_servers = make_servers({{index, random() % kPortCount}}), .replaces_existing = true};
+        if (kind == 0) edit = {.removed_servers = {fmt::format("server {}", index)}};
+        if (apply_change(after.editor, edit).status != ChangeStatus::kApplied) continue;
+        after.edit_versions[index] = version;
+        after.has_removal_record[index] |= kind == 0;
+      } else if (kind < 4) {
+        PortsByIndex ports;
+        for (uint32_t count = random() % 5; count > 0; --count) {
+          const uint32_t index = random() % kServerCount;
+          ports[index] = random() % kPortCount;
+        }
+        Spec file = policy;
+        file.version = version;
+        file.servers = make_servers(ports);
+        const ServerChoice choice = random() % 3 == 0 ? ServerChoice::kReplace : ServerChoice::kMerge;
+        ASSERT_EQ(apply_change(after.editor, Push{encode(file), choice}).error, "");
+        for (uint32_t index = 0; index < kServerCount; ++index) {
+          const std::optional<Server> previous = find_server(before.editor, index);
+          if (find_server(after.editor, index) == previous) continue;
+          after.edit_versions[index] = 0;
+          after.has_removal_record[index] &= !previous;
+        }
+      } else {
+        const Snapshot& restored =
+            history[kind < 6 && history.size() > 1 ? history.size() - 2 : random() % history.size()];
+        const uint64_t restored_version = restored.editor.get_spec().version;
+        ASSERT_EQ(apply_change(after.editor, make_rollback(restored.editor)).error, "");
+        for (uint32_t index = 0; index < kServerCount; ++index) {
+          const std::optional<Server> previous = find_server(before.editor, index);
+          const std::optional<Server> actual = find_server(after.editor, index);
+          const bool is_kept = before.edit_versions[index] > restored_version &&
+                               (previous || before.has_removal_record[index] || !actual);
+          const std::optional<Server> expected = is_kept ? previous : find_server(restored.editor, index);
+          ASSERT_EQ(actual, expected) << "index " << index << ", restored version " << restored_version;
+          ASSERT_TRUE(!actual || actual->origin.is_edit == expected->origin.is_edit);
+          if (!is_kept) after.edit_versions[index] = restored.edit_versions[index];
+          if (previous && actual != previous) after.has_removal_record[index] &= restored.has_removal_record[index];
+        }
+      }
+      history.push_back(std::move(after));
     }
   }
 }
