@@ -35,13 +35,13 @@ def test_a_node_is_withdrawn_while_its_mtu_is_below_that_of_the_others(site: Rou
 
 
 def deploy_two_routers(
-    site: RoutedSite, *, uses_next_hop_servers: bool = False, second_router_script: str = ""
+    site: RoutedSite, *init_arguments: str, uses_next_hop_servers: bool = False, second_router_script: str = ""
 ) -> Callable[[], bool]:
     """Returns a function that sends a packet by the router that is not `next_hop`, and tells whether it arrives.
 
     Each router has its own servers. The receiver is behind the sending router, unless `uses_next_hop_servers`.
     """
-    site.deploy_seawall("enforce", "--router=192.0.2.2")
+    site.deploy_seawall("enforce", "--router=192.0.2.2", *init_arguments)
     directory = site.directory / "second-router"
     directory.mkdir()
     for name in ("bird.conf", "tunnels"):
@@ -105,6 +105,23 @@ def test_a_next_hop_without_bird_keeps_the_traffic_if_only_it_reaches_the_server
     )
     for host in site.hosts.values():  # An inherited rp_filter needs a route to the source of the probes.
         host.run_script("ip route add default via 192.0.2.1")
+    stop_next_hop_bird(site)
+    wait_until(is_delivered)
+
+
+def test_probes_to_a_dead_router_block_none_to_the_next_hop(site: RoutedSite) -> None:
+    is_delivered = deploy_two_routers(
+        site, "--router=192.0.2.3", uses_next_hop_servers=True, second_router_script="ip link set servers down"
+    )
+    for index in (1, 2, 3):  # The probes to 192.0.2.3 stay in the queue of its unresolved neighbour entry.
+        site.hosts[f"filter-{index}"].run_script("""
+            ip route add default via 192.0.2.1
+            sysctl -q net.ipv4.neigh.eth0.{mcast_solicit=1000,unres_qlen_bytes=1000000}""")
+
+    def is_send_buffer_full(index: int) -> bool:
+        return "SndbufErrors" in site.hosts[f"filter-{index}"].run_command("nstat", "-as", "UdpSndbufErrors")
+
+    wait_until(lambda: all(map(is_send_buffer_full, (1, 2, 3))))
     stop_next_hop_bird(site)
     wait_until(is_delivered)
 

@@ -25,47 +25,50 @@ Address select_source_address(const Prefix& prefix) {
 }  // namespace
 
 ForwardingProbe::ForwardingProbe(const ClusterConfig& cluster, const Address& local_address)
-    : link_{.destination_mac = cluster.next_hop_mac, .source_mac = cluster.filter_mac},
-      socket_(bind_udp_socket({.local = {local_address}, .buffer_bytes = 65536})),
-      local_endpoint_(socket_->read_local_endpoint()) {}
+    : link_{.destination_mac = cluster.next_hop_mac, .source_mac = cluster.filter_mac} {
+  routers_.try_emplace(cluster.next_hop.address);
+  for (const RouterConfig& router : cluster.routers) routers_.try_emplace(router.address);
+  for (auto& [address, state] : routers_) {
+    state.socket = bind_udp_socket({.local = {local_address}, .buffer_bytes = 65536});
+    state.local_endpoint = state.socket->read_local_endpoint();
+    randombytes_buf(&state.nonce, sizeof(state.nonce));
+  }
+}
 
 Duration ForwardingProbe::compute_check_interval(const ClusterConfig& cluster) {
   return Duration(cluster.bfd_interval) * cluster.bfd_multiplier / (2 * kMissedCountMax);
 }
 
 bool ForwardingProbe::check_router(const Endpoint& router, std::span<const rules::ProtectedPrefix> prefixes) {
-  const auto source = std::ranges::find(prefixes, local_endpoint_.address.is_ipv4(),
+  RouterState& state = routers_.at(router.address);
+  const auto source = std::ranges::find(prefixes, state.local_endpoint.address.is_ipv4(),
                                         [](const auto& entry) { return entry.prefix.address.is_ipv4(); });
   if (source == prefixes.end()) return false;
-  receive_probes();
-  RouterState& state = routers_[router];
-  if (state.nonce == 0) randombytes_buf(&state.nonce, sizeof(state.nonce));
-  if (!send_probe(router, select_source_address(source->prefix), state.nonce)) state.remaining_check_count = 0;
+  receive_probes(state);
+  if (!send_probe(router, select_source_address(source->prefix), state)) state.remaining_check_count = 0;
   if (state.remaining_check_count == 0) return false;
   --state.remaining_check_count;
   return true;
 }
 
-void ForwardingProbe::receive_probes() {
+void ForwardingProbe::receive_probes(RouterState& state) {
   for (size_t count = 0; count < kReceiveCountMax; ++count) {
     uint64_t nonce = 0;
-    if (recv(socket_->get_descriptor(), &nonce, sizeof(nonce), MSG_DONTWAIT) < 0) return;
-    for (auto& [router, state] : routers_) {
-      if (state.nonce == nonce) state.remaining_check_count = kMissedCountMax;
-    }
+    if (recv(state.socket->get_descriptor(), &nonce, sizeof(nonce), MSG_DONTWAIT) < 0) return;
+    if (nonce == state.nonce) state.remaining_check_count = kMissedCountMax;
   }
 }
 
-bool ForwardingProbe::send_probe(const Endpoint& router, const Address& source, uint64_t nonce) const {
-  const auto payload = std::bit_cast<std::array<uint8_t, sizeof(nonce)>>(nonce);
+bool ForwardingProbe::send_probe(const Endpoint& router, const Address& source, const RouterState& state) const {
+  const auto payload = std::bit_cast<std::array<uint8_t, sizeof(state.nonce)>>(state.nonce);
   const Bytes datagram = build_datagram({.source = source,
-                                         .destination = local_endpoint_.address,
-                                         .source_port = local_endpoint_.port,
-                                         .destination_port = local_endpoint_.port,
+                                         .destination = state.local_endpoint.address,
+                                         .source_port = state.local_endpoint.port,
+                                         .destination_port = state.local_endpoint.port,
                                          .payload = payload},
                                         link_);
   const auto address = SocketAddress::from_endpoint(router);
-  return sendto(socket_->get_descriptor(), datagram.data(), datagram.size(), MSG_DONTWAIT, &address.generic,
+  return sendto(state.socket->get_descriptor(), datagram.data(), datagram.size(), MSG_DONTWAIT, &address.generic,
                 address.get_size()) >= 0 ||
          errno == EAGAIN || errno == ENOBUFS;
 }

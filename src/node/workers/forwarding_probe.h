@@ -27,18 +27,19 @@ class ForwardingProbe {
 
  private:
   struct RouterState {
+    /// Not shared: probes to an unresolved neighbour stay in the send buffer, and fill it.
+    std::shared_ptr<SocketQueue> socket;
+    Endpoint local_endpoint;
     uint64_t nonce = 0;             ///< The payload of its probes.
     int remaining_check_count = 0;  ///< The checks that succeed without another returned probe.
   };
 
-  void receive_probes();
+  static void receive_probes(RouterState& state);
   /// Returns false if the kernel refuses to send to `router`.
-  bool send_probe(const Endpoint& router, const Address& source, uint64_t nonce) const;
+  bool send_probe(const Endpoint& router, const Address& source, const RouterState& state) const;
 
   LinkSpec link_;
-  std::shared_ptr<SocketQueue> socket_;
-  Endpoint local_endpoint_;
-  std::map<Endpoint, RouterState> routers_;
+  std::map<Address, RouterState> routers_;
 };
 
 }  // namespace seawall

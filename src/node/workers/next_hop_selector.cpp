@@ -24,7 +24,8 @@ void NextHopSelector::record_session_change(size_t router_index, bool is_up, boo
   const Router* best = nullptr;
   const Router* second_best = nullptr;
   for (Router& router : routers_) {
-    if (router.session_count == 0 || router.tunnel_endpoint.address.is_ipv4() != is_ipv4) continue;
+    router.is_selectable = router.session_count != 0 && router.tunnel_endpoint.address.is_ipv4() == is_ipv4;
+    if (!router.is_selectable) continue;
     router.is_candidate = true;
     router.is_tried = false;
     if (best == nullptr || router.is_configured_next_hop) {
@@ -64,10 +65,14 @@ bool NextHopSelector::has_other_router() const {
 }
 
 void NextHopSelector::check_forwarding(const std::function<bool(const Endpoint&)>& is_forwarding) {
-  const bool is_next_hop_forwarding = is_forwarding(configured_.tunnel_endpoint);
+  const Router* replacement = is_forwarding(configured_.tunnel_endpoint) ? &configured_ : nullptr;
   for (Router& router : routers_) {
     if (router.is_configured_next_hop) continue;
-    router.is_avoided = !is_forwarding(router.tunnel_endpoint) && is_next_hop_forwarding;
+    router.is_forwarding = is_forwarding(router.tunnel_endpoint);
+    if (replacement == nullptr && router.is_forwarding && router.is_selectable) replacement = &router;
+  }
+  for (Router& router : routers_) {
+    if (!router.is_configured_next_hop) router.replacement = router.is_forwarding ? nullptr : replacement;
   }
 }
 

@@ -9,8 +9,8 @@
 namespace seawall {
 
 /// Selects where a filter sends its output: `next_hop`, or the same port of another router while `next_hop` is a router
-/// that has no BFD session with the filter, or to which the kernel refuses to send. It never leaves a `next_hop`
-/// that is known to forward for a router that is not.
+/// that has no BFD session with the filter, or to which the kernel refuses to send. Instead of another router that
+/// fails its forwarding check, it uses `next_hop` or a router with a session, if one of them passes.
 class NextHopSelector {
  public:
   explicit NextHopSelector(const ClusterConfig& cluster);
@@ -40,7 +40,8 @@ class NextHopSelector {
   const Endpoint& get_next_hop() const {
     const Router* router = selected_.load(std::memory_order_relaxed);
     if (router == refused_.load(std::memory_order_relaxed)) router = fallback_.load(std::memory_order_relaxed);
-    return (router->is_avoided.load(std::memory_order_relaxed) ? configured_ : *router).tunnel_endpoint;
+    const Router* replacement = router->replacement.load(std::memory_order_relaxed);
+    return (replacement != nullptr ? replacement : router)->tunnel_endpoint;
   }
 
  private:
@@ -48,9 +49,11 @@ class NextHopSelector {
     Endpoint tunnel_endpoint;
     bool is_configured_next_hop = false;
     int session_count = 0;
-    std::atomic<bool> is_candidate = false;  ///< It is `next_hop`, or the BFD sessions could once have selected it.
-    std::atomic<bool> is_tried = false;      ///< See try_other_router.
-    std::atomic<bool> is_avoided = false;  ///< `next_hop` passed the last forwarding check, and this router failed it.
+    std::atomic<bool> is_candidate = false;   ///< It is `next_hop`, or the BFD sessions could once have selected it.
+    std::atomic<bool> is_tried = false;       ///< See try_other_router.
+    std::atomic<bool> is_selectable = false;  ///< It had a session at the last change while the filter was serving.
+    bool is_forwarding = false;               ///< The result of the last forwarding check.
+    std::atomic<const Router*> replacement = nullptr;  ///< A router that passed that check, if this one failed it.
   };
 
   Router configured_;  ///< Holds only `next_hop`, which need not be in routers_.

@@ -73,6 +73,26 @@ TEST(NextHopSelector, KeepsANextHopWithoutASessionWhileOnlyItForwards) {
   }
 }
 
+TEST(NextHopSelector, PrefersAForwardingRouterWithASessionAfterTheNextHopFails) {
+  const Endpoint third_router = parse_endpoint("192.0.2.3:4789");
+  ClusterConfig cluster = make_cluster(kFirstRouter);
+  cluster.routers.push_back({third_router.address});
+  NextHopSelector selector(cluster);
+  const auto check_next_hop = [&] {
+    selector.check_forwarding([&](const Endpoint& router) { return router == third_router; });
+    return selector.get_next_hop();
+  };
+  for (const size_t router_index : {0, 1, 2}) selector.record_session_change(router_index, true, true);
+  EXPECT_EQ(check_next_hop(), kFirstRouter);
+  selector.record_session_change(0, false, true);
+  EXPECT_EQ(selector.get_next_hop(), third_router);
+  selector.record_session_change(2, false, true);
+  EXPECT_EQ(check_next_hop(), kSecondRouter);
+  selector.record_session_change(2, true, true);
+  selector.record_session_change(2, false, /*is_serving=*/false);
+  EXPECT_EQ(check_next_hop(), third_router);
+}
+
 TEST(NextHopSelector, KeepsANextHopThatIsNoRouter) {
   const Endpoint next_hop = parse_endpoint("192.0.2.3:4789");
   NextHopSelector selector(make_cluster(next_hop));
