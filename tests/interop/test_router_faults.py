@@ -1,0 +1,120 @@
+"""How deploy/router forwards a filter's output while a link is down. routed_site.py draws the network."""
+
+import select
+import socket
+from collections.abc import Callable
+
+import pytest
+from filter_router import build_udp
+from linked_cluster import open_socket
+from local_cluster import PROTECTED_PREFIXES, wait_until
+from namespace import Namespace
+from routed_site import CLIENT_ADDRESSES, IPV6_SERVER, ROUTER_FILES, TUNNEL_ADDRESSES, UDP_SERVER, RoutedSite
+from test_router_access import NODE_ADDRESS, bind_socket, create_node, find_route, list_diverted_servers, receive_until
+from test_router_script import write_edited_script
+
+VXLAN_HEADER = bytes.fromhex("0800000000000100")  # With the VNI of the filters' tunnel.
+
+
+def open_filter_output(node: Namespace) -> Callable[[str, socket.socket, bytes], None]:
+    """Returns a function that sends an IPv4 datagram with a source address to a socket, through the router's tunnel."""
+    node.run_script("ip link add tunnel up type vxlan id 1 remote 192.0.2.1 dstport 4789")
+    tunnel = open_socket(node, socket.AF_PACKET, socket.SOCK_DGRAM)
+
+    def send_output(source: str, receiver: socket.socket, payload: bytes) -> None:
+        address, port = receiver.getsockname()
+        packet = bytearray(build_udp(source, 40000, address, port, payload))
+        packet[10:12] = (-int.from_bytes(packet[:20]) % 0xFFFF).to_bytes(2)  # The header checksum.
+        tunnel.sendto(packet, ("tunnel", 0x0800, 0, 0, bytes.fromhex("020000000001")))
+
+    return send_output
+
+
+@pytest.mark.parametrize("extra_prefixes", ["", "192.0.2.0/24 fd00::/64", TUNNEL_ADDRESSES["tracker"]])
+def test_a_backup_route_over_the_node_link_reaches_the_servers_and_no_node(
+    site: RoutedSite, extra_prefixes: str
+) -> None:
+    """One host stands for the nodes, the other router and its servers."""
+    host, tunnel_address = create_node(site), TUNNEL_ADDRESSES["tracker"]
+    host.run_script(f"""
+        ip address add fd00::2/64 dev eth0; ip route add default via fd00::1
+        for address in {UDP_SERVER} {IPV6_SERVER} {tunnel_address}; do ip address add $address dev lo; done""")
+    site.router.run_script(f"""
+        ip link set servers down; ip address add fd00::1/64 dev scrub nodad; ip route add {IPV6_SERVER} via fd00::2
+        for address in {UDP_SERVER} {tunnel_address}; do ip route add $address via {NODE_ADDRESS}; done""")
+    prefixes = f"({' '.join(PROTECTED_PREFIXES)} {extra_prefixes})"
+    site.router.run_command("bash", write_edited_script(site, protected_prefixes=prefixes), "create")
+    ipv4_client, ipv6_client = (bind_socket(site.internet, address) for address in CLIENT_ADDRESSES)
+    closed_sockets = [bind_socket(host, address, 7450) for address in (NODE_ADDRESS, tunnel_address, "fd00::2")]
+    closed_sockets.append(bind_socket(host, UDP_SERVER, 4789))  # The other router's VXLAN port.
+    servers = [bind_socket(host, address, 7450) for address in (UDP_SERVER, IPV6_SERVER)]
+
+    def are_servers_reached() -> bool:
+        for receiver in (*closed_sockets, *servers):
+            (ipv4_client if receiver.family == socket.AF_INET else ipv6_client).sendto(
+                VXLAN_HEADER, receiver.getsockname()
+            )
+        return len(select.select(servers, [], [], 0.1)[0]) == len(servers)
+
+    wait_until(are_servers_reached)
+    assert not select.select(closed_sockets, [], [], 0.2)[0]
+    closed_sockets.pop().close()
+    open_filter_output(host)(CLIENT_ADDRESSES[0], servers[0], b"filtered")
+    receive_until(servers[0], b"filtered")
+
+
+def test_a_backup_route_over_the_node_link_carries_port_4789(site: RoutedSite, request: pytest.FixtureRequest) -> None:
+    host = create_node(site)
+    host.run_script(f"ip address add {UDP_SERVER} dev lo")
+    site.router.run_script(f"ip route add {UDP_SERVER} via {NODE_ADDRESS}")
+    server = bind_socket(host, UDP_SERVER, 4789)
+    bind_socket(site.internet, CLIENT_ADDRESSES[0]).sendto(b"no VXLAN header", server.getsockname())
+    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="the VXLAN port stays closed"))
+    assert select.select([server], [], [], 1)[0]
+
+
+@pytest.mark.parametrize("route_command", ["", "ip route add default via 203.0.113.7"], ids=["no_route", "default"])
+def test_a_probe_returns_only_while_the_server_link_has_carrier(site: RoutedSite, route_command: str) -> None:
+    node = create_node(site)
+    site.router.run_script(route_command)
+    send_output, receiver = open_filter_output(node), bind_socket(node, NODE_ADDRESS)
+
+    def is_probe_returned() -> bool:
+        send_output("198.51.100.170", receiver, bytes(8))
+        send_output(CLIENT_ADDRESSES[0], receiver, b"end")
+        return receive_until(receiver, b"end") != b"end"
+
+    for state in ("up", "down", "up"):
+        site.servers.run_script(f"ip link set eth0 {state}")
+        wait_until(lambda state=state: is_probe_returned() == (state == "up"))
+
+
+@pytest.mark.parametrize(
+    "router_command",
+    [
+        "ip link set uplink down",
+        "ip link set uplink down; ip route add unreachable default; sysctl -q net.ipv4.conf.all.rp_filter=1",
+        "sysctl -q net.ipv4.ip_forward=0 net.ipv4.conf.{uplink,servers,scrub}.forwarding=1",
+    ],
+    ids=["no_uplink", "no_uplink_strict", "forwarding_per_interface"],
+)
+def test_filter_output_reaches_the_servers(site: RoutedSite, router_command: str) -> None:
+    site.router.run_script(router_command)
+    send_output, server = open_filter_output(create_node(site)), bind_socket(site.servers, UDP_SERVER)
+    send_output(CLIENT_ADDRESSES[0], server, b"filtered")
+    assert server.recv(100) == b"filtered"
+
+
+@pytest.mark.parametrize(
+    "old_values", [{"routing_table": "200"}, {"protected_prefixes": f"({UDP_SERVER})"}], ids="".join
+)
+def test_divert_without_create_bypasses_no_filter_after_an_edit(site: RoutedSite, old_values: dict[str, str]) -> None:
+    site.router.run_script("sysctl -q net.ipv6.conf.default.disable_ipv6=1")
+    for verb in ("create", "divert"):
+        site.router.run_command("bash", write_edited_script(site, **old_values), verb)
+    site.router.run_command(ROUTER_FILES / "tunnels", "divert")
+    assert list_diverted_servers(site) == [UDP_SERVER, IPV6_SERVER]
+    site.router.run_script("ip link set filters down")
+    site.router.run_command("bash", write_edited_script(site, routing_table="300"), "divert")
+    for client, server in zip(CLIENT_ADDRESSES, (UDP_SERVER, IPV6_SERVER), strict=True):
+        assert find_route(site, f"{server} from {client} iif uplink") == "discarded\n"
