@@ -1,11 +1,13 @@
 """Rule changes that a client repeats until it gets an answer."""
 
 import json
+import shutil
+import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from local_cluster import LocalCluster, wait_until
+from local_cluster import SEAWALL, LocalCluster, wait_until
 from test_lost_change_log import SERVERS, change_rules, write_rules
 from test_rules import get_server_addresses
 
@@ -34,6 +36,63 @@ def test_a_push_during_a_site_restart_keeps_the_inventory(create_cluster: Callab
                 future.result()
         cluster.wait_until_ready()
         assert len(get_server_addresses(cluster)) == server_count
+
+
+def test_a_push_during_a_restore_keeps_the_inventory(create_cluster: Callable[..., LocalCluster]) -> None:
+    server_count = 45_000  # The primary accepts rules.toml long before a node has compiled and stored this many.
+    cluster = create_cluster("--filters", 1)
+    rules_path, inventory_path = cluster.directory / "rules.toml", cluster.directory / "inventory.csv"
+    policy = 'protected = [{ prefix = "10.0.0.0/16" }]\n'
+    rules_path.write_text(f"version = 1\n{policy}")
+    rows = (f"10.0.{index >> 8}.{index & 255},udp/{1000 + index}\n" for index in range(server_count))
+    inventory_path.write_text("address,services\n" + "".join(rows))
+    cluster.start().run("rules", "import", inventory_path)
+    rules_path.write_text(cluster.run("rules", "show").stdout)
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "data")
+    pushed_path = cluster.directory / "pushed.toml"
+    pushed_path.write_text(f"version = 100\n{policy}")
+
+    cluster.start_supervisor()
+    deadline = time.monotonic() + 60
+    while (result := cluster.run("rules", "push", pushed_path, expected_exit_code=None)).returncode != 0:
+        assert time.monotonic() < deadline, result.stderr
+    cluster.wait_until_ready()
+    assert len(get_server_addresses(cluster)) == server_count
+
+
+def test_a_push_repairs_a_site_without_rules_and_one_filter(create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster("--filters", 2).start()
+    change_rules(cluster, "push", write_rules(cluster, 2, SERVERS))
+    cluster.stop()
+    for path in [*cluster.directory.glob("data/*/rules*"), cluster.directory / "rules.toml"]:
+        path.unlink()
+    processes = [
+        subprocess.Popen([SEAWALL, name.split("-")[0], "--name", name, "--cluster", cluster.directory])
+        for name in ("tracker-1", "tracker-2", "tracker-3", "filter-1")
+    ]
+    try:
+        wait_until(lambda: cluster.run("cluster", "recover", expected_exit_code=None).returncode == 0)
+        rules_path = write_rules(cluster, 10, SERVERS[:1])
+        wait_until(lambda: cluster.run("rules", "push", rules_path, expected_exit_code=None).returncode == 0)
+        assert get_server_addresses(cluster) == SERVERS[:1]
+    finally:
+        for process in processes:
+            process.kill()
+            process.wait()
+
+
+def test_a_push_replaces_an_initial_file_that_does_not_compile(create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster("--filters", 1)
+    text = 'version = 1\nprotected = [{ prefix = "198.51.100.0/24" }]\n'
+    for bit in range(16):  # Each of the 65,536 ports matches another combination of rules.
+        ports = [f"{first}-{first + (1 << bit) - 1}" for first in range(1 << bit, 1 << 16, 2 << bit)]
+        text += f'[[rule]]\nname = "bit-{bit}"\naction = "deny"\nprotocol = "udp"\nsource_port = {json.dumps(ports)}\n'
+    (cluster.directory / "rules.toml").write_text(text)
+    cluster.start_supervisor()
+    rules_path = write_rules(cluster, 2, SERVERS)
+    wait_until(lambda: cluster.run("rules", "push", rules_path, expected_exit_code=None).returncode == 0)
+    assert "the rules overlap" in "".join(cluster.read_logs().values())
 
 
 def test_a_retried_rollback_needs_no_history(create_cluster: Callable[..., LocalCluster]) -> None:

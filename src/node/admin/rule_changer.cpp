@@ -30,11 +30,10 @@ uint32_t get_format_max(const replication::Status& status) {
   return status.cluster_wire_version == replication::kFirstWireFormatVersion ? 1 : rules::kRuleFormatVersion;
 }
 
-/// A restarted node has its set on disk before it runs it. An accepted set is lost only if every node reports no copy.
+/// A restarted node has its set on disk before it runs it. Only the primary can tell that the cluster has none.
 bool may_cluster_have_rules(const replication::Status& status) {
   return !status.primary || std::ranges::any_of(status.nodes, [&](const replication::PeerStatus& node) {
-    return node.stored_rule_version != 0 || node.running_rule_version != 0 ||
-           (status.stored_rule_version != 0 && !node.is_reachable);
+    return node.stored_rule_version != 0 || node.running_rule_version != 0;
   });
 }
 
@@ -135,6 +134,10 @@ ChangeResult RuleChanger::push_first_rules(const ChangeRequest& request, const r
                                            HttpResponse& response) {
   const auto* push = std::get_if<rules::Push>(&request.operation);
   if (push == nullptr || may_cluster_have_rules(status)) throw_missing_rules();
+  if (request.expected_version.value_or(status.stored_rule_version) != status.stored_rule_version) {
+    throw HttpError(kHttpConflict, fmt::format("version {} was expected, but version {} is the newest",
+                                               request.expected_version.value_or(0), status.stored_rule_version));
+  }
   rules::Spec spec = rules::decode(push->encoded_spec);
   if (!push->encoded_log.empty()) rules::decode_change_log(push->encoded_log, spec);  // Restores `[edited]`.
   spec.replaced_items.is_incomplete = push->has_unknown_origins;
@@ -145,7 +148,7 @@ ChangeResult RuleChanger::push_first_rules(const ChangeRequest& request, const r
                  std::time(nullptr),
                  std::make_shared<const Bytes>(push->encoded_spec),
                  std::make_shared<const Bytes>(rules::encode_change_log(rules::make_initial_log(spec), spec))},
-                request.expected_version.value_or(status.stored_rule_version), response);
+                /*expected_version=*/0, response);
   return {.status = ChangeStatus::kApplied, .version = spec.version, .server_count = spec.servers.size()};
 }
 

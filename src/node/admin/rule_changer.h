@@ -36,7 +36,7 @@ class RuleChanger {
 
  private:
   void refuse_hazards(const rules::ChangeRequest& request);
-  /// Activates a push in a cluster where no node stores or runs a set.
+  /// Activates a push without a merge, if the primary confirms that the cluster has no rule set.
   rules::ChangeResult push_first_rules(const rules::ChangeRequest& request, const replication::Status& status,
                                        HttpResponse& response);
   /// Applies the request here and pushes the result by compare-and-swap, which a primary of wire version 1 accepts.

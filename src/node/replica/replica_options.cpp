@@ -8,6 +8,7 @@
 #include "io/thread/thread_heap.h"
 #include "node/node_descriptor.h"
 #include "rules/codec.h"
+#include "rules/compile_matcher.h"
 #include "rules/parser.h"
 #include "rules/rule_editor.h"
 
@@ -23,6 +24,8 @@ std::optional<replication::RuleSet> load_initial_rules(const std::filesystem::pa
   try {
     const rules::Spec spec = rules::load_rules(path);
     rules::require_spare_versions(spec.version, 0);
+    // Only for its errors: no push replaces an initial set that the primary holds.
+    for (const bool is_for_blocks : {false, true}) rules::compile_matcher(spec, is_for_blocks);
     replication::RuleSet rule_set{.id = {.version = spec.version},
                                   .author = replication::kInitialRulesAuthor,
                                   .push_time = std::time(nullptr),

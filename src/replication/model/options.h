@@ -52,7 +52,7 @@ enum class InsertKind : uint8_t {
 
 struct RulePush {
   uint64_t version = 0;
-  /// If set, the push is refused unless this is the newest version (0 for none).
+  /// If set, the push is refused unless this is the newest version. 0 also matches if every set is lost.
   std::optional<uint64_t> expected_version;
   std::string author;
   int64_t push_time = 0;

@@ -92,8 +92,12 @@ std::optional<RuleSetId> RuleCoordinator::find_newest_rules() {
   return highest_known_;
 }
 
+const RuleSetId& RuleCoordinator::get_required_rules() const {
+  return active_version_ != 0 ? store_.get_state().active_rules : stored_;
+}
+
 std::optional<RuleSetId> RuleCoordinator::find_fallback() {
-  const RuleSetId& active = active_version_ != 0 ? store_.get_state().active_rules : stored_;
+  const RuleSetId& active = get_required_rules();
   if (active.version == 0 || library_.require(active).rule_set.content || view_.find_missing_nodes().any()) {
     active_held_time_ = clock_.get_now();
   }
@@ -119,6 +123,24 @@ RuleSetId RuleCoordinator::offer_initial_rules() {
   }
   library_.offer(*initial_rules_);
   return initial_rules_->id;
+}
+
+std::optional<std::string> RuleCoordinator::describe_remaining_rules() {
+  // A set reaches a disk, and so a summary, only after it is compiled.
+  for (const RuleSetId& id : {stored_, get_required_rules()}) {
+    if (library_.fetch_content(id).rule_set.content) return fmt::format("the primary has version {}", id.version);
+  }
+  // The last summary of an unreachable node counts. The recovery has heard each node or given it up.
+  for (const RosterEntry& node : peers_.get_roster().nodes) {
+    const Summary& summary = peers_.get_peer(node.id).summary;
+    const uint64_t version = std::max(summary.get_held_rule_version(), summary.loaded_rule_version);
+    if (version == 0) continue;
+    return fmt::format("{} has version {}{}", node.name, version,
+                       peers_.is_reachable(node.id) ? "" : " and must be started or removed");
+  }
+  const std::optional<RuleSet>& initial = options_.initial_rules;
+  if (!initial || initial->id.version >= get_required_rules().version) return std::nullopt;
+  return fmt::format("the primary has version {} from {}", initial->id.version, kInitialRulesAuthor);
 }
 
 void RuleCoordinator::decide(std::vector<Record>& records) {
@@ -217,8 +239,15 @@ bool RuleCoordinator::is_running_everywhere(uint64_t version) {
 
 std::optional<RequestResult> RuleCoordinator::check_push(const request::PushRules& push) {
   const auto refuse = [](std::string message) { return RequestResult{RequestOutcome::kRefused, std::move(message)}; };
-  if (push.expected_version.value_or(stored_.version) != stored_.version &&
-      (push.expected_version != active_version_ || !is_stored_set_lost())) {
+  if (push.expected_version == 0 && stored_.version != 0) {
+    if (const std::optional<std::string> remaining = describe_remaining_rules()) {
+      return RequestResult{RequestOutcome::kUnavailable,
+                           fmt::format("the push was not applied, because this node runs no rule set yet while {}; "
+                                       "check `seawall status` and try again",
+                                       *remaining)};
+    }
+  } else if (push.expected_version.value_or(stored_.version) != stored_.version &&
+             (push.expected_version != active_version_ || !is_stored_set_lost())) {
     return refuse(fmt::format("the newest rule set is version {}, not the expected {}; review it and push again",
                               stored_.version, *push.expected_version));
   }
@@ -251,6 +280,10 @@ std::optional<RequestResult> RuleCoordinator::evaluate_push(NodeId source, uint6
     return std::nullopt;
   }
   if (std::optional<RequestResult> refusal = check_push(push)) return refusal;
+  // Another node may still be compiling a set that it fetched from the previous primary.
+  if (push.expected_version == 0 && stored_.version != 0 && clock_.is_recent(active_held_time_, kFallbackWait)) {
+    return std::nullopt;
+  }
 
   RuleSetId id = push.id;
   id.view = view_.get_fence();

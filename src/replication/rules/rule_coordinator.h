@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "replication/core/core.h"
@@ -56,9 +57,13 @@ class RuleCoordinator {
   /// Returns the set from which the history continues, or nothing while that is unknown. It differs from the stored
   /// set if the log has lost it in a recovery.
   [[nodiscard]] std::optional<RuleSetId> find_newest_rules();
+  /// Returns the active set, or the stored one before the first activation.
+  [[nodiscard]] const RuleSetId& get_required_rules() const;
   /// Returns an older set to activate if the active one has been lost with every disk that stored it.
   [[nodiscard]] std::optional<RuleSetId> find_fallback();
   RuleSetId offer_initial_rules();
+  /// Returns where a set may still come from, or nothing if the cluster has lost every set that it accepted.
+  [[nodiscard]] std::optional<std::string> describe_remaining_rules();
   [[nodiscard]] bool has_storage_quorum(const RuleSetId& id) const;
   [[nodiscard]] bool are_current_nodes_loaded(const RuleSetId& id) const;
   bool is_running_everywhere(uint64_t version);
