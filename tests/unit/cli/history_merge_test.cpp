@@ -1,5 +1,6 @@
 #include "cli/sessions/history_merge.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
@@ -53,6 +54,16 @@ TEST(HistoryMerge, DoesNotTrustARecordThatSpansItsTrackersDowntime) {
   json lives;
   for (const json& session : merged["sessions"]) lives.push_back({session["start"], session["end"], session["state"]});
   EXPECT_EQ(lives, json::parse(R"([[100, 500, "expired"], [900, null, "live"]])"));
+}
+
+/// A known issue of the README. Tracker "a" held the session before the log did, and was then cut off.
+TEST(HistoryMerge, ListsASessionOnceIfACutOffTrackerRecordedAnotherStart) {
+  json early = make_session("live", 100, nullptr);
+  early["has_gap"] = true;
+  const json merged =
+      merge_histories(std::array{make_reply("a", std::vector<json>(1, early)),
+                                 make_reply("b", std::vector<json>(1, make_session("live", 7000, nullptr)))});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(merged["sessions"].size(), 1), "sessions");
 }
 
 TEST(HistoryMerge, TakesTheLastPacketFromTheTrackerThatWasNotPaused) {
