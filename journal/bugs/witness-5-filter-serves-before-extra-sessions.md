@@ -10,9 +10,12 @@ the holder, and dropped those sessions for 0.2 to 1.7 s.
 **Fix:** A reachable holder counts as ahead until its transfer is complete, so an unused filter stays `down`. Each filter that fetches
 becomes a holder too. While a router has no filter, a filter therefore waits only for the holders that it found before it had extra sessions itself.
 
-**Cost:** Without a quorum, a returning filter stays out for one pass over each holder's table, which is 1.7 s at `max_sessions` = 30 million.
+**Cost:** Without a quorum, a returning filter stays out for one pass over each holder's table, and every filter that has
+fetched is a holder. With one holder at `max_sessions` = 30 million, it came into use after 2.6 s.
 
-**Rejected:** Withdrawing a filter that is already in use when a holder appears. The holder fetches from that filter in turn, so both would
-withdraw. Such a filter catches up in place.
+**Still open:** A filter that is already in use when the holder appears catches up in place, and dropped those sessions beside it for 0.36 s
+at `max_sessions` = 2 million. `ReloadTest.FilterInUseFetchesExtraSessionsOrWithdrawsWithin250Milliseconds` is expected to fail. Withdrawing was
+considered and not built. The holder fetches from that filter in turn, so a symmetric rule withdraws both. An asymmetric one leaves the
+holder with the whole site's traffic while each other filter passes over the tables of all the rest.
 
 **Test:** `ReloadTest.ColdFilterFetchesExtraSessionsBeforeItServes`.

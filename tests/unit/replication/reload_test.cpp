@@ -1,5 +1,6 @@
 // A node that returns with an old table, in a cluster whose table is full.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "replication/model/messages.h"
@@ -62,6 +63,19 @@ class ReloadTest : public testing::Test {
     TestNode& node = cluster.start_node(id);
     for (const SharedBytes& record : image) EXPECT_TRUE(node.replica.restore_record(*record));
     return node;
+  }
+  /// Leaves one tracker and kOtherFilter, and restores kFilter with 400 sessions that they lack.
+  TestNode& start_holder_of_extra_sessions() {
+    expire_sessions();
+    decltype(cluster.nodes) survivors;
+    survivors.insert(cluster.nodes.extract((cluster.get_primary() + 1) % 3));
+    survivors.insert(cluster.nodes.extract(kOtherFilter));
+    cluster.run_for(400ms);
+    EXPECT_EQ(cluster.insert_sessions(400, ProofLevel::kStrong), 400);
+    const std::vector<SharedBytes> image = make_image_without_log(cluster.get_node(kFilter));
+    cluster.nodes = std::move(survivors);
+    cluster.run_for(1s);
+    return start_from_image(kFilter, image);
   }
   void wait_for_all_ready() {
     ASSERT_TRUE(cluster.run_until([&] { return cluster.are_all_ready(); }));
@@ -209,16 +223,7 @@ TEST_F(ReloadTest, RestoredFilterThatIsAheadOfTheLastTrackerServesAllItsSessions
 }
 
 TEST_F(ReloadTest, ColdFilterFetchesExtraSessionsBeforeItServes) {
-  expire_sessions();
-  decltype(cluster.nodes) survivors;
-  survivors.insert(cluster.nodes.extract((cluster.get_primary() + 1) % 3));
-  survivors.insert(cluster.nodes.extract(kOtherFilter));
-  cluster.run_for(400ms);
-  ASSERT_EQ(cluster.insert_sessions(400, ProofLevel::kStrong), 400);
-  const std::vector<SharedBytes> image = make_image_without_log(cluster.get_node(kFilter));
-  cluster.nodes = std::move(survivors);
-  cluster.run_for(1s);
-  const TestNode& holder = start_from_image(kFilter, image);
+  const TestNode& holder = start_holder_of_extra_sessions();
   ASSERT_TRUE(cluster.run_until([&] { return holder.get_status().health == Health::kDegraded; }));
 
   cluster.link_delay = 20ms;
@@ -226,6 +231,18 @@ TEST_F(ReloadTest, ColdFilterFetchesExtraSessionsBeforeItServes) {
   ASSERT_TRUE(cluster.run_until([&] { return filter.get_status().health == Health::kDegraded; }));
   EXPECT_EQ(count_forwarded(kOtherFilter, kCapacity + 1, 400), 400);
   EXPECT_FALSE(cluster.run_until([&] { return !holder.lease.is_serving || !filter.lease.is_serving; }, 2s));
+}
+
+/// A known issue of the README.
+TEST_F(ReloadTest, FilterInUseFetchesExtraSessionsOrWithdrawsWithin250Milliseconds) {
+  const TestNode& holder = start_holder_of_extra_sessions();
+  cluster.link_delay = 10ms;  // Makes the transfer as long as that of a large table.
+  ASSERT_TRUE(cluster.run_until([&] { return holder.get_status().health == Health::kDegraded; }));
+  const auto has_stopped_dropping = [&] {
+    return !cluster.get_node(kOtherFilter).lease.is_serving || count_forwarded(kOtherFilter, kCapacity + 1, 400) == 400;
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.run_until(has_stopped_dropping, 250ms)), "has_stopped_dropping");
+  EXPECT_TRUE(cluster.run_until(has_stopped_dropping));
 }
 
 TEST_F(ReloadTest, FilterConfirmsTheImageOfAVoterWithoutAPrimary) {
