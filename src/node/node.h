@@ -36,6 +36,9 @@ class Node final : public AdminApi {
   void set_class_move_progress(const replication::ClassMoveProgress& progress) override {
     host_.set_class_move_progress(progress);
   }
+  void set_activation_listener(std::function<void()> listener) override {
+    host_.set_activation_listener(std::move(listener));
+  }
   bool is_stopping() const override { return is_stopping_; }
 
   DrainController& get_drain_controller() { return drain_controller_; }

@@ -25,19 +25,19 @@ bool may_change_timeout_classes(const RuleSet& old_rules, const RuleSet& new_rul
   return std::ranges::any_of(old_spec.servers, has_changed) || std::ranges::any_of(new_spec.servers, has_changed);
 }
 
-std::optional<TimeoutClass> find_new_timeout_class(const RuleSet& old_rules, const RuleSet& new_rules,
+std::optional<TimeoutClass> find_new_timeout_class(const RuleSet* old_rules, const RuleSet& new_rules,
                                                    const SessionEntry& session) {
   const CompiledService* service = new_rules.find_service(session.key).service;
   if (service == nullptr) return std::nullopt;
   const auto new_class = static_cast<uint8_t>(service->timeout_class);
   if (new_class == session.value.timeout_class) return std::nullopt;
-  const CompiledService* old_service = old_rules.find_service(session.key).service;
+  const CompiledService* old_service = old_rules != nullptr ? old_rules->find_service(session.key).service : nullptr;
   if (old_service != nullptr && old_service->timeout_class == service->timeout_class) return std::nullopt;
-  // An imported session may have a longer class than its service on purpose.
-  const bool has_old_class =
-      old_service != nullptr && static_cast<uint8_t>(old_service->timeout_class) == session.value.timeout_class;
+  // An imported session may have a longer class than its service on purpose. No operator chose a closed port's class.
+  const bool may_shorten = service->is_open && old_service != nullptr &&
+                           static_cast<uint8_t>(old_service->timeout_class) == session.value.timeout_class;
   const Timeouts& timeouts = new_rules.get_spec().timeouts;
-  if (!has_old_class && timeouts[new_class] < timeouts[session.value.timeout_class]) return std::nullopt;
+  if (!may_shorten && timeouts[new_class] < timeouts[session.value.timeout_class]) return std::nullopt;
   return service->timeout_class;
 }
 

@@ -3,6 +3,8 @@
 #include <bit>
 #include <cmath>
 
+#include "rules/class_change.h"
+
 namespace seawall::rules {
 namespace {
 
@@ -211,9 +213,10 @@ unsigned ImpactAnalyzer::find_effects(const SessionEntry& session, const TupleEv
   const CompiledPrefix* new_prefix = new_.rules.find_prefix(server);
   if (new_prefix == nullptr) return to_bit(Effect::kUnprotected, old_prefix != nullptr);
 
-  const uint8_t timeout_class = session.value.timeout_class;
-  const bool is_shortened =
-      new_.rules.get_spec().timeouts[timeout_class] < old_.rules.get_spec().timeouts[timeout_class];
+  const uint8_t old_class = session.value.timeout_class;
+  const auto new_class =
+      static_cast<uint8_t>(find_new_timeout_class(&old_.rules, new_.rules, session).value_or(TimeoutClass{old_class}));
+  const bool is_shortened = new_.rules.get_spec().timeouts[new_class] < old_.rules.get_spec().timeouts[old_class];
   unsigned effects = to_bit(Effect::kTimeoutShortened, is_shortened) |
                      to_bit(Effect::kModeChanged, old_prefix == nullptr || old_prefix->mode != new_prefix->mode);
   if (new_prefix->mode != Mode::kEnforce) return effects;

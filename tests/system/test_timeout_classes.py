@@ -1,10 +1,12 @@
 """An existing session follows a push or an import that gives it another timeout class."""
 
+import os
+import signal
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from local_cluster import LocalCluster, wait_until
+from local_cluster import LocalCluster, pause_process, wait_until
 
 HEADER = "protocol,client,client_port,server,server_port,proof,timeout_class\n"
 
@@ -105,3 +107,47 @@ def test_restart_completes_a_move_to_a_shorter_class(create_cluster: Callable[..
     cluster = create_cluster("--filters", 1)
     restart_during_a_move(cluster, "long", "tcp")
     wait_until(lambda: get_classes_by_port(cluster) == {21: "tcp"}, timeout_seconds=6)
+
+
+def test_closing_a_port_shortens_no_timeout(create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster("--filters", 1)
+    write_rules(cluster, 1, ["tcp/21@long", "tcp/22@short", "tcp/23"])
+    cluster.start()
+    import_sessions(cluster, {21: "long", 22: "short", 23: "tcp"})
+    cluster.run("rules", "push", write_rules(cluster, 2, ["tcp/23@long"]))
+    wait_for_completed_moves(cluster, 2)
+    assert get_classes_by_port(cluster) == {21: "long", 22: "tcp", 23: "long"}
+    cluster.run("rules", "push", write_rules(cluster, 3, ["tcp/22@long", "tcp/23@long"]))
+    wait_until(lambda: get_classes_by_port(cluster) == {21: "long", 22: "long", 23: "long"})
+
+
+def test_restart_completes_a_move_that_many_edits_followed(create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster("--filters", 1)
+    write_rules(cluster, 1, ["tcp/21"])
+    cluster.start()
+    for version in range(2, 9):
+        cluster.run("rules", "push", write_rules(cluster, version, ["tcp/21@long", f"tcp/{100 + version}"]))
+    wait_for_completed_moves(cluster, 8)
+    import_sessions(cluster, {21: "tcp"})  # The state that an interrupted scan leaves.
+    cluster.stop()
+    for path in list_marker_paths(cluster):
+        path.write_text("seawall-timeout-classes-v1 1\n")
+    cluster.start()
+    wait_until(lambda: get_classes_by_port(cluster) == {21: "long"})
+
+
+def test_returning_voter_keeps_the_class_of_an_import(create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster("--filters", 1)
+    write_rules(cluster, 1, ["tcp/21@long"])
+    cluster.start()
+    wait_for_completed_moves(cluster, 1)
+    pid = cluster.get_nodes()["tracker-3"]["pid"]
+    pause_process(pid)
+    try:
+        cluster.run("rules", "push", write_rules(cluster, 2, ["tcp/21@short"]))
+        wait_until(lambda: sum(path.read_text().endswith(" 2\n") for path in list_marker_paths(cluster)) == 2)
+        import_sessions(cluster, {21: "long"})
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    wait_for_completed_moves(cluster, 2)
+    assert get_classes_by_port(cluster) == {21: "long"}

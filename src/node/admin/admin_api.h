@@ -44,6 +44,8 @@ class AdminApi {
   virtual nlohmann::json get_status() = 0;
   /// See replication::Environment::get_class_move_progress.
   virtual void set_class_move_progress(const replication::ClassMoveProgress& progress) = 0;
+  /// `listener` runs on the replication thread after each activation of a rule set. Set it before that thread starts.
+  virtual void set_activation_listener(std::function<void()> listener) = 0;
   /// A handler that waits or loops returns soon after this becomes true.
   virtual bool is_stopping() const = 0;
 };

@@ -330,6 +330,7 @@ void ReplicaHost::store_rules(const RuleSet& rule_set) {
 
 void ReplicaHost::activate_rules(const RuleSet& rule_set) {
   for (const auto& [entry, kind] : rules_.activate_rules(rule_set)) disk_.add_to_history(entry, kind);
+  if (activation_listener_) activation_listener_();
 }
 
 void ReplicaHost::publish_lease(const replication::Lease& lease) {

@@ -29,6 +29,8 @@ class ReplicaHost final : private replication::Environment {
   explicit ReplicaHost(NodeState& state);
   ~ReplicaHost() override { stop(); }
 
+  /// See AdminApi::set_activation_listener.
+  void set_activation_listener(std::function<void()> listener) { activation_listener_ = std::move(listener); }
   /// Restores the retained table or the disk image, then starts the thread. Call it on a control thread.
   void start(Callbacks callbacks);
   /// Stops the thread. Unfinished and later tasks and requests fail with std::future_error.
@@ -104,6 +106,7 @@ class ReplicaHost final : private replication::Environment {
   NodeState& state_;
   WorkerPool& workers_;
   Callbacks callbacks_;
+  std::function<void()> activation_listener_;
 
   mutable std::mutex mutex_;  ///< Guards the next three members.
   replication::ClassMoveProgress class_move_progress_;

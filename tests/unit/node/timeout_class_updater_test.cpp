@@ -1,5 +1,6 @@
 #include "node/timeout_class_updater.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
@@ -41,11 +42,28 @@ class TimeoutClassUpdaterTest : public testing::Test, public AdminApi, public Wo
     cluster_.run_for(100ms);
   }
   void activate_service_class(std::string_view class_name) {
-    const std::string text =
-        fmt::format("version = {}\nprotected = [{{prefix = '192.0.2.0/24', services = 'tcp/{}@{}'}}]", ++version_,
-                    kPort, class_name);
-    rules_ = std::make_shared<const rules::RuleSet>(rules::parse_rules(text, "test"));
+    activate_without_update(class_name);
     updater_->update_sessions();
+  }
+  void activate_without_update(std::string_view class_name, std::string_view other_class_name = "tcp") {
+    const std::string text =
+        fmt::format("version = {}\nprotected = [{{prefix = '192.0.2.0/24', services = ['tcp/{}@{}', 'tcp/1@{}']}}]",
+                    ++version_, kPort, class_name, other_class_name);
+    rules_ = std::make_shared<const rules::RuleSet>(rules::parse_rules(text, "test"));
+    activation_listener_();
+  }
+  /// As an import, a late insert or another voter's scan would.
+  void set_session_class(TimeoutClass timeout_class) {
+    const SessionEntry session{key_,
+                               {.proof = ProofLevel::kStrong, .timeout_class = static_cast<uint8_t>(timeout_class)}};
+    cluster_.get_node(0).replica.submit_inserts(std::array{session}, replication::InsertKind::kAdopted, cluster_.now);
+    cluster_.run_for(100ms);
+    ASSERT_EQ(get_session_class(), timeout_class);
+  }
+  /// Returns the session's class after the scan for the active rule set.
+  TimeoutClass complete_scan() {
+    EXPECT_TRUE(update_until([this] { return progress.rule_version == version_; }));
+    return get_session_class();
   }
   uint64_t count_submissions() { return cluster_.get_node(kBackup).get_status().counters.inserts_submitted; }
   TimeoutClass get_session_class() {
@@ -75,6 +93,7 @@ class TimeoutClassUpdaterTest : public testing::Test, public AdminApi, public Wo
   std::shared_ptr<const rules::RuleSet> get_rules() const override { return rules_; }
   Health get_health(Instant /*now*/) const override { return Health::kReady; }
   void set_class_move_progress(const replication::ClassMoveProgress& reported) override { progress = reported; }
+  void set_activation_listener(std::function<void()> listener) override { activation_listener_ = std::move(listener); }
   bool is_stopping() const override { return false; }
   bool is_bypassed() const override { return false; }
 
@@ -96,6 +115,7 @@ class TimeoutClassUpdaterTest : public testing::Test, public AdminApi, public Wo
   replication::TestCluster cluster_{3, 1};
   uint64_t version_ = 0;
   std::shared_ptr<const rules::RuleSet> rules_;
+  std::function<void()> activation_listener_;
   std::optional<TimeoutClassUpdater> updater_;
 };
 
@@ -110,6 +130,50 @@ TEST_F(TimeoutClassUpdaterTest, DefersAMoveToAShorterClassUntilThePrimaryIsUpgra
 TEST_F(TimeoutClassUpdaterTest, RefreshesASessionThatAwaitsALongerClass) {
   activate_service_class("long");
   EXPECT_EQ(count_submissions(), 1);
+}
+
+TEST_F(TimeoutClassUpdaterTest, UndoesAClassThatWasActiveOnlyBetweenTwoUpdates) {
+  set_primary_outdated(false);
+  activate_without_update("short");
+  set_session_class(TimeoutClass::kShort);
+  activate_without_update("tcp");
+  EXPECT_EQ(complete_scan(), TimeoutClass::kTcp);
+}
+
+TEST_F(TimeoutClassUpdaterTest, UndoesAClassWhoseRuleSetWasEvicted) {
+  set_primary_outdated(false);
+  activate_without_update("tcp", "long");
+  activate_without_update("short");
+  set_session_class(TimeoutClass::kShort);
+  activate_without_update("tcp");
+  for (int index = 0; index < 8; ++index) activate_without_update("tcp", index % 2 == 0 ? "long" : "tcp");
+  EXPECT_EQ(complete_scan(), TimeoutClass::kTcp);
+}
+
+TEST_F(TimeoutClassUpdaterTest, UndoesAClassThatWasActiveWhileTheQueueWasFull) {
+  set_primary_outdated(false);
+  for (int index = 0; index < 100; ++index) activate_without_update("tcp");
+  activate_without_update("short");
+  set_session_class(TimeoutClass::kShort);
+  activate_without_update("tcp");
+  EXPECT_EQ(complete_scan(), TimeoutClass::kTcp);
+}
+
+TEST_F(TimeoutClassUpdaterTest, KeepsTheClassOfAnImportThatFollowsTheFirstScan) {
+  set_primary_outdated(false);
+  activate_without_update("short");
+  ASSERT_EQ(complete_scan(), TimeoutClass::kShort);
+  set_session_class(TimeoutClass::kTcp);
+  activate_without_update("short", "long");
+  EXPECT_EQ(complete_scan(), TimeoutClass::kTcp);
+}
+
+// A known issue of the README: a session does not record when it was imported.
+TEST_F(TimeoutClassUpdaterTest, KeepsTheClassOfAnImportThatPrecedesTheFirstScan) {
+  set_primary_outdated(false);
+  activate_without_update("short");
+  set_session_class(TimeoutClass::kTcp);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(complete_scan(), TimeoutClass::kTcp), "complete_scan");
 }
 
 }  // namespace
