@@ -1,21 +1,44 @@
 # What the changes since 0.1.0 cost
 
-`novagrid` ran three times on each of 1fad856 and 238b59a, alternately, with fresh seeds, on an idle 32-core AMD EPYC virtual machine.
-All six runs passed, with no violation. Each cell lists the runs in order; the host took the most CPU time from the first pair.
+Each scenario ran three times on release 0.1.0 (1fad856) and on a later commit, alternately, with fresh seeds, on an idle 32-core AMD EPYC
+virtual machine. Each cell lists the runs in order. Each commit ran its own lab and scenario file. The newer files add site budgets that admit
+the same load. The newer lab also counts packets that are lost on the way to the killed filter, about 7,000 per run, so the gaps may not be
+comparable. No cost was attributed to single changes, which include features as well as fixes.
 
-| Measure | 1fad856 | 238b59a |
+## `novagrid`
+
+| Measure | 1fad856 | 16ee08e |
 |---|---|---|
-| Seed | 5276, 23699, 15015 | 13538, 15497, 7446 |
-| Million packets per filter CPU-second | 2.89, 3.04, 3.06 | 2.11, 2.24, 2.12 |
-| Slowest rejoin, s | 3.46, 2.95, 3.06 | 5.17, 3.44, 3.98 |
-| Peak memory of a node, GB | 1.95, 1.94, 1.96 | 2.06, 2.12, 2.07 |
-| Longest gap for a player, ms | 67, 67, 67 | 100, 120, 100 |
-| Propagation p99, ms | 6.3, 6.3, 6.3 | 14.3, 10.5, 17.4 |
-| Added delay p99, ms | 0.99, 0.86, 0.83 | 17.4, 4.1, 8.7 |
-| Longest added delay, ms | 22, 22, 21 | 150, 101, 294 |
+| Seed | 23992, 17873, 19364 | 20675, 16802, 11323 |
+| Verdict | One late session, passed, passed | All passed |
+| Million packets per filter CPU-second | 2.90, 3.08, 3.09 | 2.19, 2.31, 2.13 |
+| Slowest rejoin, s | 3.76, 3.24, 3.05 | 4.52, 3.83, 5.23 |
+| Peak memory of a node, GB | 1.94, 1.94, 1.94 | 2.12, 2.06, 2.06 |
+| Longest gap for a player, ms | 67, 67, 67 | 100, 100, 100 |
+| Propagation p99, ms | 6.3, 6.3, 6.1 | 10.8, 10.5, 14.1 |
+| Added delay p99, ms | 1.15, 0.86, 0.82 | 6.0, 3.5, 9.0 |
+| Longest added delay, ms | 27, 33, 21 | 150, 110, 105 |
 
-By the medians, a filter scrubs 30% fewer packets per CPU-second, a rejoin takes 30% longer, and the p99 delay is ten times as long.
-A tracker is within 30 MB of the scenario's bound of 2 GiB. The cost was not attributed to single changes, which include features as well as fixes.
+By the medians, a filter scrubs 29% fewer packets per CPU-second, a rejoin takes 40% longer, and the p99 delay is seven times as long.
+A tracker is within 30 MB of the scenario's bound of 2 GiB. Three earlier pairs with 238b59a all passed, with similar figures and a p99 delay of up to 17 ms.
 
-Each commit ran its own lab and scenario file. The newer file adds site budgets that admit the same load. The newer lab also counts packets
-that are lost on the way to the killed filter, about 7,000 per run, so the gaps may not be comparable.
+## `full-attack`
+
+All six runs failed, and none dropped a packet of an established session. Release 0.1.0 failed only because its lab did not reach the load.
+
+| Measure | 1fad856 | cf8ec9e |
+|---|---|---|
+| Seed | 6091, 30753, 28710 | 15268, 27335, 25683 |
+| Attack, Mpps | 77.0, 78.3, 77.9 | 80.3, 80.4, 76.0 |
+| Joins at attacked servers, % | 99.99, 99.96, 99.99 | 97.6, 98.0, 95.1 |
+| Violations of P1; P4 | 0 | 6; 282, 22; 432, 14; 911 |
+| Million packets per filter CPU-second | 5.40, 5.50, 5.53 | 5.34, 5.35, 5.08 |
+| Slowest rejoin, s | 1.53, 1.25, 1.22 | 2.80, 2.94, 2.82 |
+| Added delay p50, ms | 1.5, 1.9, 1.3 | 33, 33, 39 |
+
+So this load is beyond the newer filters' cores, and was just within those of the release. The host took much CPU time from the last run.
+
+## `scale-active-sessions`
+
+The same command gave no report for the release. cf8ec9e failed three of three runs (seeds 13112, 16843, 19205) and dropped no packet of an established
+session. It carried 1.56, 1.35 and 1.26 million changes per second, with 140, 180 and 301,545 violations of P1, and 130, 201 and 1,185 of P4.
