@@ -40,5 +40,5 @@ So this load is beyond the newer filters' cores, and was just within those of th
 
 ## `scale-active-sessions`
 
-The same command gave no report for the release. cf8ec9e failed three of three runs (seeds 13112, 16843, 19205) and dropped no packet of an established
+The release has no such scenario. cf8ec9e failed three of three runs (seeds 13112, 16843, 19205) and dropped no packet of an established
 session. It carried 1.56, 1.35 and 1.26 million changes per second, with 140, 180 and 301,545 violations of P1, and 130, 201 and 1,185 of P4.
