@@ -10,7 +10,15 @@ from linked_cluster import open_socket
 from local_cluster import PROTECTED_PREFIXES, wait_until
 from namespace import Namespace
 from routed_site import CLIENT_ADDRESSES, IPV6_SERVER, ROUTER_FILES, TUNNEL_ADDRESSES, UDP_SERVER, RoutedSite
-from test_router_access import NODE_ADDRESS, bind_socket, create_node, find_route, list_diverted_servers, receive_until
+from test_router_access import (
+    NODE_ADDRESS,
+    bind_socket,
+    create_node,
+    find_route,
+    list_diverted_servers,
+    open_tunnel_endpoint,
+    receive_until,
+)
 from test_router_script import write_edited_script
 
 VXLAN_HEADER = bytes.fromhex("0800000000000100")  # With the VNI of the filters' tunnel.
@@ -118,3 +126,19 @@ def test_divert_without_create_bypasses_no_filter_after_an_edit(site: RoutedSite
     site.router.run_command("bash", write_edited_script(site, routing_table="300"), "divert")
     for client, server in zip(CLIENT_ADDRESSES, (UDP_SERVER, IPV6_SERVER), strict=True):
         assert find_route(site, f"{server} from {client} iif uplink") == "discarded\n"
+
+
+def test_create_loses_no_packet_of_a_tunnel_from_release_0_1_0(site: RoutedSite) -> None:
+    filter_socket = open_tunnel_endpoint(site, create_node(site), "filter")
+    site.router.run_script("""
+        ip link set filters arp on
+        ip neighbour replace 169.254.0.2 lladdr 02:00:00:00:00:02 dev filters nud permanent""")
+    script = """
+        ip() {  # Sends a datagram through the tunnel after each change of the device.
+          command ip "$@" || return
+          [[ $* != "link set filters "* ]] || { echo sent; printf datagram > /dev/udp/169.254.0.2/9; }
+        }
+        source "$0" create
+        printf end > /dev/udp/169.254.0.2/9"""
+    output = site.router.run_command("bash", "-c", script, ROUTER_FILES / "tunnels")
+    assert receive_until(filter_socket, b"end").count(b"datagram") == output.count("sent") > 0
