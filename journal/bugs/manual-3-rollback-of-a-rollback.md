@@ -17,8 +17,9 @@ edits other servers. Letting any rollback change a restored edit would remove su
 **Cost:** Two optional fields in the change log: up to a number per item, and 16 bytes per restored hash. Both are empty until a
 rollback restores an edit. An edit that repeats a restored one makes a version once.
 
-A push that replaces a server again ends the record of its earlier removal, as before. A rollback to that removal then unlists the
-server without a record, so an older file or version can list it.
+**Open:** A push that replaces a server again ends the record of its earlier removal, as before. A rollback to that removal then unlists the
+server without a record, so an older file or version can list it. No fix was built: the rollback would have to copy records from
+the restored log, and a wrong one makes later pushes ignore a server. `RollbackRestoresTheRecordOfARemovalAfterTwoPushes` is expected to fail.
 
 **Test:** `RollbackOfARollbackRestoresThePushOverAnEdit`, `RollbackKeepsAnEditThatRepeatsARestoredOne`,
 `PushMerge.ChainsOfRollbacksMatchTheModel`, and three more rollbacks after each push in `RepeatsUndoesAndRestoresAnyPushBesideRenames`.

@@ -149,3 +149,11 @@ A model reviewer who had not written it read that commit's changes to existing t
 |---|---|---|
 | `EditRecordTest::push_copy` | It also sends the copy's `unrecorded_version` | **As strict.** The command and the API send that key for the same text, and no assertion changed. Without it, the push stands for a copy from 0.1.0, which [has other rules now](restarts-2-older-copy.md) and is a case of `NoOlderVersionUndoesAnUnrecordedEditUnconfirmed`. |
 | `PushMerge.MatchesTheModel` | Each push also runs with `--servers keep` on a copy of the editor, and is rolled back | **Stricter.** The addition draws no number from the test's generator, so the seeds give the same steps. The model and the former comparisons are the same. |
+
+## Review of 02f1a9e
+
+A model reviewer who had not written it read that commit's change to an existing test. Nothing needed restoring.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `PushMerge.RepeatsUndoesAndRestoresAnyPushBesideRenames` | Three more rollbacks after each applied push, each compared with the version that it restores | **Stricter.** No line was changed or removed. The addition follows the former assertions, changes only copies of the editor, and draws no number from the test's generator, so the 60 seeds give the same 30 steps. |

@@ -31,7 +31,7 @@ struct Push {
   /// The file derives from `rules show` of a set with unknown origins, so it also lists the servers of unrecorded
   /// edits.
   bool has_unknown_origins = false;
-  /// Of such a copy: the ChangeLog::unrecorded_version of its set, or 1 if it states none.
+  /// Of any copy of `rules show`: the ChangeLog::unrecorded_version of its set, or 1 if it states none.
   uint64_t unrecorded_version = 1;
 };
 

@@ -120,7 +120,7 @@ void merge_items(const std::vector<Item>& current, const MergeContext& context, 
 }
 
 /// Returns `servers`, with those that conflict with no server of `file` marked as edited.
-std::vector<Server> mark_unlisted_servers(std::vector<Server> servers, const Spec& file,
+std::vector<Server> mark_unlisted_servers(std::vector<Server> servers, const Spec& file, bool is_temporary,
                                           std::vector<std::string>& notes) {
   ItemCounter marked;
   for (Server& server : servers) {
@@ -129,8 +129,22 @@ std::vector<Server> mark_unlisted_servers(std::vector<Server> servers, const Spe
     server.origin.is_edit = true;
     marked.add_item(server);
   }
-  marked.append_note("Servers of unknown origin that now count as edited (`--servers replace` removes them)", notes);
+  marked.append_note(fmt::format("Servers of unknown origin that {} (`--servers replace` removes them)",
+                                 is_temporary ? "stay" : "now count as edited"),
+                     notes);
   return servers;
+}
+
+/// Clears the marks that mark_unlisted_servers() added to the servers of `current` from those of `merged`.
+void unmark_unlisted_servers(const Spec& current, const std::vector<Server>& marked, Spec& merged) {
+  std::vector<Server> unlisted;
+  for (size_t index = 0; index < marked.size(); ++index) {
+    if (marked[index].origin.is_edit && !current.servers[index].origin.is_edit) unlisted.push_back(marked[index]);
+  }
+  for (Server& server : merged.servers) {
+    if (std::ranges::count(std::ranges::equal_range(unlisted, server.address, {}, &Server::address), server) != 0)
+      server.origin = {};
+  }
 }
 
 /// The last change before the log began counts as a push, which a rollback to its predecessor undoes entirely.
@@ -141,7 +155,8 @@ bool is_rollback_to_predecessor(const ChangeLog& log, const Push& push) {
 
 /// Returns whether `push` is a copy of `rules show` that is not known to contain the last unrecorded edit.
 bool is_outdated_copy(const ChangeLog& log, const Push& push) {
-  return push.has_unknown_origins && log.unrecorded_version > 1 && push.unrecorded_version != log.unrecorded_version;
+  const bool is_copy = push.has_unknown_origins || push.unrecorded_version > 1;
+  return is_copy && log.unrecorded_version > 1 && push.unrecorded_version != log.unrecorded_version;
 }
 
 /// Returns whether the servers may differ from the file of `push` by unrecorded edits. An earlier version or an
@@ -151,6 +166,13 @@ bool may_predate_unrecorded_edits(const ChangeLog& log, const Push& push) {
   if (push.is_rollback)
     return decode_header(push.encoded_spec).version < log.unrecorded_version && !is_rollback_to_predecessor(log, push);
   return is_outdated_copy(log, push) || (log.has_unknown_origins && !(push.has_unknown_origins && log.was_copy_pushed));
+}
+
+/// Returns whether the origins stay unknown after `push`, and a repetition of it has the same checks. The servers that
+/// it lacks then need no mark, because every later change that may predate them keeps them too.
+bool keeps_unrecorded_edit_checks(const ChangeLog& log, const Push& push, uint64_t file_version) {
+  if (push.is_rollback) return decode_change_log(push.encoded_log, file_version).has_unknown_origins;
+  return push.has_unknown_origins && is_outdated_copy(log, push);
 }
 
 /// Prepares a rollback to `version`, whose items are `restored_items`. An edit that an earlier rollback restored, and
@@ -213,9 +235,11 @@ Spec merge_push(Spec current, const ChangeLog& log, Spec file, const Push& push,
           "The file is a copy that may lack edits made under release 0.1.0. To change its servers without "
           "`--confirm`, or to remove them, continue from a new `seawall rules show`");
     }
+    const bool is_mark_temporary = !may_remove_servers && keeps_unrecorded_edit_checks(log, push, file_version);
     const std::vector<Server> servers =
-        may_remove_servers ? current.servers : mark_unlisted_servers(current.servers, file, notes);
+        may_remove_servers ? current.servers : mark_unlisted_servers(current.servers, file, is_mark_temporary, notes);
     merge_items(servers, context, "Servers", file.servers, notes);
+    if (is_mark_temporary) unmark_unlisted_servers(current, servers, file);
   } else if (push.server_choice == ServerChoice::kKeep) {
     file.servers = current.servers;
     for (Server& server : file.servers) {

@@ -180,3 +180,17 @@ def test_a_first_set_that_was_pushed_keeps_its_edited_table(create_cluster: Call
     cluster.wait_until_ready()
     cluster.run("rules", "push", write_rules(cluster, 6, []))
     assert get_server_addresses(cluster) == SERVERS[1:2]
+
+
+def test_a_copy_with_known_origins_undoes_no_later_unrecorded_edit(site: LocalCluster) -> None:
+    change_rules(site, "push", write_rules(site, 2, SERVERS[:2]))
+    restart_without_change_logs(site)
+    change_rules(site, "push", write_rules(site, 3, SERVERS[:2]))
+    copy_path = write_shown_rules(site, 6)
+    assert "incomplete" not in copy_path.read_text()
+    change_rules(site, "remove-server", SERVERS[1])
+    restart_without_change_logs(site)
+    site.run("rules", "push", write_rules(site, 5, SERVERS[:1]))
+
+    assert f"as they are): {SERVERS[1]}\n" in site.run("rules", "push", copy_path, expected_exit_code=1).stderr
+    assert get_server_addresses(site) == SERVERS[:1]

@@ -80,8 +80,10 @@ const AdminClient& RulesClient::select_node() {
 }
 
 HttpQuery RulesClient::make_push_query(const rules::Spec& spec) {
-  if (!spec.replaced_items.is_incomplete || !has_editor()) return {};
-  return {{"incomplete", "1"}, {"unrecorded_version", std::to_string(spec.replaced_items.unrecorded_version)}};
+  const rules::ReplacedItems& items = spec.replaced_items;
+  if ((!items.is_incomplete && items.unrecorded_version <= 1) || !has_editor()) return {};
+  return {{"incomplete", items.is_incomplete ? "1" : "0"},
+          {"unrecorded_version", std::to_string(items.unrecorded_version)}};
 }
 
 rules::Spec RulesClient::fetch_active_spec() { return download_spec(select_node(), {}); }

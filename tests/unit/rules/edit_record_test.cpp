@@ -183,6 +183,57 @@ TEST_F(EditRecordTest, CopyThatIsPushedAgainChangesAndRemovesItsServers) {
   EXPECT_THAT(get_servers(), ElementsAre(make_server(1, "alice", 2)));
 }
 
+TEST_F(EditRecordTest, NewCopyRemovesAServerThatAnOutdatedCopyKept) {
+  editor = RuleEditor(make_spec(2, {alice, bob}), {});
+  for (const uint64_t version : {3, 4}) {
+    const Push outdated_copy{.encoded_spec = encode(make_spec(version, {alice})), .has_unknown_origins = true};
+    ASSERT_EQ(apply_operation(outdated_copy).error, "");
+    EXPECT_EQ(apply_operation(outdated_copy).status, ChangeStatus::kUnchanged);
+    EXPECT_THAT(get_servers(), ElementsAre(alice, bob));
+  }
+  const RuleEditor after_outdated_copy = editor;
+  ASSERT_EQ(push_copy({alice}), "");
+  EXPECT_THAT(get_servers(), ElementsAre(alice));
+
+  editor = after_outdated_copy;
+  for (int push_count = 0; push_count < 2; ++push_count) ASSERT_EQ(push_servers({alice}), "");
+  EXPECT_THAT(get_servers(), ElementsAre(alice, bob));
+}
+
+TEST_F(EditRecordTest, UndoneRollbackToAnUnrecordedVersionMarksNoServer) {
+  editor = RuleEditor(make_spec(3, {alice}), {});
+  ASSERT_EQ(push_copy({alice, bob}), "");
+  const Push undo = make_rollback();
+  ASSERT_EQ(apply_operation(Push{.encoded_spec = encode(make_spec(1, {})), .is_rollback = true}).error, "");
+  EXPECT_THAT(get_servers(), ElementsAre(alice, bob));
+  ASSERT_EQ(apply_operation(undo).error, "");
+  ASSERT_EQ(push_copy({alice}), "");
+  EXPECT_THAT(get_servers(), ElementsAre(alice));
+}
+
+TEST_F(EditRecordTest, UnrecordedServerSurvivesARollbackToKnownOrigins) {
+  start_cluster({alice});
+  const Push rollback = make_rollback();
+  editor = RuleEditor(make_spec(3, {alice, bob}), {});  // After a downgrade, release 0.1.0 added bob.
+  ASSERT_EQ(push_copy(get_servers()), "");
+  ASSERT_EQ(apply_operation(rollback).error, "");
+  ASSERT_EQ(push_servers({alice}), "");
+  EXPECT_THAT(get_servers(), ElementsAre(alice, bob));
+}
+
+TEST_F(EditRecordTest, CopyWithKnownOriginsUndoesNoLaterUnrecordedEdit) {
+  const Server edited = make_server(1, "alice", 2);
+  editor = RuleEditor(make_spec(4, {edited, bob}), {});
+  Push copy{.encoded_spec = encode(make_spec(5, {edited})), .unrecorded_version = 2};
+  ASSERT_EQ(apply_operation(copy).error, "");
+  ASSERT_EQ(push_servers({edited}), "");
+  EXPECT_THAT(get_servers(), ElementsAre(edited, bob));
+  copy.encoded_spec = encode(make_spec(7, {alice}));
+  EXPECT_THAT(apply_operation(copy).error, HasSubstr("--servers keep"));
+  copy.unrecorded_version = 4;
+  EXPECT_EQ(apply_operation(copy).error, "");
+}
+
 TEST_F(EditRecordTest, UnrecordedServerSurvivesARestore) {
   // Release 0.1.0 added bob, and prints no `[edited]` table.
   editor = RuleEditor(parse_rules(format_rules(make_spec(2, {alice, bob})), "backup"), {});
@@ -327,6 +378,39 @@ TEST_F(EditRecordTest, RollbackKeepsAnEditThatRepeatsARestoredOne) {
   ASSERT_EQ(apply_operation(redo).error, "");
   EXPECT_THAT(get_servers(), ElementsAre(alice));
   EXPECT_EQ(editor.get_spec().modes.at(0).mode, Mode::kObserve);
+}
+
+TEST_F(EditRecordTest, RollbackPastAPushThatKeptTheServersRestoresThem) {
+  start_cluster({alice});
+  const Push rollback = make_rollback();
+  ASSERT_EQ(push_servers({make_server(1, "alice", 2), bob}), "");
+  ASSERT_EQ(apply_operation(Push{encode(make_spec(3, {})), ServerChoice::kKeep}).error, "");
+  ASSERT_EQ(apply_operation(rollback).error, "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_servers(), ElementsAre(alice)), "which has 2 elements");
+}
+
+TEST_F(EditRecordTest, RollbackRestoresTheRecordOfARemovalAfterTwoPushes) {
+  start_cluster({alice});
+  remove_server("alice");
+  const Push rollback = make_rollback();
+  for (const int port : {2, 3}) ASSERT_EQ(push_servers({make_server(1, "alice", port)}), "");
+  ASSERT_EQ(apply_operation(rollback).error, "");
+  ASSERT_THAT(get_servers(), IsEmpty());
+  ASSERT_EQ(push_servers({alice}), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_servers(), IsEmpty()), "whose size is 1");
+}
+
+TEST_F(EditRecordTest, CopyFromBeforeAFirstDowngradeUndoesNoUnrecordedEdit) {
+  start_cluster({alice});
+  reopen_editor();
+  Spec copy = parse_rules(format_rules(editor.get_spec()), "copy");
+  editor = RuleEditor(make_spec(2, {make_server(1, "alice", 2)}), {});
+  ASSERT_EQ(push_servers(get_servers()), "");
+  copy.version = 4;
+  const ChangeResult result = apply_operation(Push{.encoded_spec = encode(copy),
+                                                   .has_unknown_origins = copy.replaced_items.is_incomplete,
+                                                   .unrecorded_version = copy.replaced_items.unrecorded_version});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result.error, HasSubstr("--servers keep")), "Actual: \"\"");
 }
 
 TEST_F(EditRecordTest, FirstAttemptOfAnEditSurvivesAChangeWithoutALog) {

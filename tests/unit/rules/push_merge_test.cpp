@@ -317,5 +317,35 @@ TEST(PushMerge, NoOlderVersionUndoesAnUnrecordedEditUnconfirmed) {
   }
 }
 
+// Release 0.1.0 added the server with index 3 in version 4. No later change removes it on purpose.
+TEST(PushMerge, UnrecordedServerSurvivesAnySequenceOfPushesAndRollbacks) {
+  for (unsigned seed = 0; seed < 300; ++seed) {
+    std::mt19937 random(seed);
+    Spec spec = make_policy();
+    std::vector<RuleEditor> history{restore_backup(spec)};
+    spec.version = 2;
+    history.emplace_back(spec, ByteView());
+    spec.version = 4;
+    spec.servers = make_servers({{3, 0}});
+    history.emplace_back(spec, ByteView());
+    for (int step = 0; step < 8; ++step) {
+      RuleEditor editor = history.back();
+      const RuleEditor& earlier = history[random() % history.size()];
+      const uint64_t version = editor.get_spec().version + 1;
+      const uint32_t kind = random() % 7;
+      Push push = kind < 3 ? make_rollback(earlier) : make_copy_push(earlier.get_spec(), version);
+      if (kind == 3 || kind == 4) {  // A copy that release 0.1.0 printed, or a file that is no copy.
+        spec.version = version;
+        spec.servers = make_servers({{random() % 3, 0}});
+        push = {.encoded_spec = encode(spec), .has_unknown_origins = kind == 3};
+      }
+      if (random() % 8 == 0) editor = restore_backup(editor.get_spec());
+      apply_change(editor, push);
+      ASSERT_TRUE(find_server(editor, 3)) << "seed " << seed << ", step " << step;
+      history.push_back(std::move(editor));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace seawall::rules
