@@ -46,9 +46,11 @@ class TimeoutClassUpdaterTest : public testing::Test, public AdminApi, public Wo
     updater_->update_sessions();
   }
   void activate_without_update(std::string_view class_name, std::string_view other_class_name = "tcp") {
-    const std::string text =
-        fmt::format("version = {}\nprotected = [{{prefix = '192.0.2.0/24', services = ['tcp/{}@{}', 'tcp/1@{}']}}]",
-                    ++version_, kPort, class_name, other_class_name);
+    activate_rules(fmt::format("protected = [{{prefix = '192.0.2.0/24', services = ['tcp/{}@{}', 'tcp/1@{}']}}]", kPort,
+                               class_name, other_class_name));
+  }
+  void activate_rules(std::string_view settings) {
+    const std::string text = fmt::format("version = {}\n{}", ++version_, settings);
     rules_ = std::make_shared<const rules::RuleSet>(rules::parse_rules(text, "test"));
     activation_listener_();
   }
@@ -130,6 +132,16 @@ TEST_F(TimeoutClassUpdaterTest, DefersAMoveToAShorterClassUntilThePrimaryIsUpgra
 TEST_F(TimeoutClassUpdaterTest, RefreshesASessionThatAwaitsALongerClass) {
   activate_service_class("long");
   EXPECT_EQ(count_submissions(), 1);
+}
+
+// A known issue of the README: a change of a timeout starts no scan.
+TEST_F(TimeoutClassUpdaterTest, RefreshesADeferredSessionOnceItsNewClassIsRaised) {
+  activate_service_class("short");
+  activate_rules(
+      "timeouts.short = '1h'\nprotected = [{prefix = '192.0.2.0/24', services = ['tcp/22@short', 'tcp/1@tcp']}]");
+  update_until([] { return true; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_submissions(), 1), "count_submissions");
+  EXPECT_TRUE(update_until([this] { return count_submissions() != 0; }));
 }
 
 TEST_F(TimeoutClassUpdaterTest, UndoesAClassThatWasActiveOnlyBetweenTwoUpdates) {
