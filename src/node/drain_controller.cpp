@@ -18,7 +18,8 @@ constexpr std::chrono::milliseconds kOverdueQuietInterval{2000};
 constexpr std::chrono::milliseconds kRouterPollInterval{5};
 constexpr std::chrono::milliseconds kClusterStopTimeout{250};
 constexpr std::string_view kFailedReplacementMessage =
-    "a router has no other filter left, so this one has returned to service; wait until another is ready";
+    "a router has no other filter left or no node answers, so this filter has returned to service; wait until another "
+    "is ready";
 
 replication::RouterSet find_retired_routers(const WorkerContext& context) {
   replication::RouterSet retired = 0;
@@ -60,17 +61,27 @@ void DrainController::resume_node() {
 void DrainController::resume_if_needed() {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock || !is_drained_ || is_forced_ || is_stopped_) return;
-  if (!resume_if_replacements_failed()) update_standby();
+  check_replacements(IsolationAction::kStandby);
 }
 
-bool DrainController::resume_if_replacements_failed() {
-  if (node_.role != Role::kFilter || !withdrawal_time_ || is_forced_) return false;
-  bool is_needed = false;
-  host_.submit_task([&](Replica& replica, Instant /*now*/) { is_needed = replica.have_replacements_failed(); }).get();
-  if (!is_needed) return false;
-  spdlog::warn("ending the drain, because all other filters have failed");
-  return_to_service();
-  return true;
+DrainController::ReplacementCheck DrainController::check_replacements(IsolationAction isolation_action) {
+  if (node_.role != Role::kFilter || !withdrawal_time_ || is_forced_) return ReplacementCheck::kPassed;
+  bool have_failed = false;
+  bool are_missing = false;
+  bool are_unknown = false;
+  const auto read_replacements = [&](Replica& replica, Instant /*now*/) {
+    have_failed = replica.have_replacements_failed();
+    are_missing = replica.are_replacements_missing();
+    are_unknown = replica.are_replacements_unknown();
+  };
+  host_.submit_task(read_replacements).get();
+  if (have_failed || (are_unknown && isolation_action == IsolationAction::kResume)) {
+    spdlog::warn("ending the drain, because {}", have_failed ? "all other filters have failed" : "no node answers");
+    return_to_service();
+    return ReplacementCheck::kResumed;
+  }
+  if (isolation_action == IsolationAction::kStandby) update_standby();
+  return are_missing ? ReplacementCheck::kMissing : ReplacementCheck::kPassed;
 }
 
 void DrainController::update_standby() {
@@ -119,12 +130,17 @@ std::future<RequestResult> DrainController::start_drain(bool is_forced) {
       [is_forced](Replica& replica, RequestId request, Instant now) { replica.start_drain(request, is_forced, now); });
 }
 
-RequestResult DrainController::request_approval(bool is_forced) {
+RequestResult DrainController::request_approval(bool is_forced, IsolationAction isolation_action) {
   std::future<RequestResult> approval = start_drain(is_forced);
-  while (approval.wait_for(kRouterPollInterval) != std::future_status::ready) {
-    if (resume_if_replacements_failed()) return {RequestOutcome::kRefused, std::string(kFailedReplacementMessage)};
+  while (true) {
+    const bool is_answered = approval.wait_for(kRouterPollInterval) == std::future_status::ready;
+    const ReplacementCheck check = check_replacements(isolation_action);
+    if (check == ReplacementCheck::kResumed) return {RequestOutcome::kRefused, std::string(kFailedReplacementMessage)};
+    if (!is_answered) continue;
+    if (check == ReplacementCheck::kPassed) return approval.get();
+    // The primary checks only the routers that have BFD with this filter, and a withdrawn filter has none.
+    std::this_thread::sleep_for(kRouterPollInterval);
   }
-  return approval.get();
 }
 
 RequestResult DrainController::withdraw_from_routers(bool is_forced, const std::function<bool()>& is_spare) {
@@ -138,19 +154,24 @@ RequestResult DrainController::withdraw_from_routers(bool is_forced, const std::
   }
   // A drained voter or filter may be needed again.
   const bool was_approved = is_drained_ && !node_.is_voter;
-  RequestResult result = request_approval(is_forced_ || (was_approved && node_.role != Role::kFilter));
+  const bool was_standby = is_standby_;
+  RequestResult result = request_approval(is_forced_ || (was_approved && node_.role != Role::kFilter),
+                                          is_drained_ ? IsolationAction::kStandby : IsolationAction::kResume);
   const bool has_primary = result.outcome != RequestOutcome::kUnavailable;
   // Without a primary to ask, the approval of a filter's drain stands, unless a router has used it as a standby, which
-  // includes the time of the request.
-  const bool is_used_standby = is_standby_ && plane_.count_session_packets() != drained_packet_count_;
-  if (!has_primary && ((was_approved && !is_used_standby) || (is_spare && is_spare()))) {
+  // includes the time of the request, or has had less than that time to do so.
+  const bool is_needed_standby =
+      is_standby_ && (!was_standby || plane_.count_session_packets() != drained_packet_count_);
+  if (!has_primary && ((was_approved && !is_needed_standby) || (is_spare && is_spare()))) {
     result = start_drain(/*is_forced=*/true).get();
   }
   if (result.outcome != RequestOutcome::kSucceeded) {
     if (withdrawal_time_ && !is_drained_) return_to_service();
     return result;
   }
-  if (std::exchange(is_standby_, false)) {
+  // A standby that gets here has been found spare in spite of its isolation.
+  const IsolationAction isolation_action = is_standby_ ? IsolationAction::kIgnore : IsolationAction::kResume;
+  if (std::exchange(is_standby_, false) || was_standby) {
     is_drained_ = false;
     withdrawal_time_.reset();
   }
@@ -161,13 +182,14 @@ RequestResult DrainController::withdraw_from_routers(bool is_forced, const std::
   withdrawal_time_ = withdrawal_time;
   workers_.set_withdrawn(true);
   bfd_.notify_health_change();
-  const RouterWaitResult wait_result = wait_for_routers(withdrawal_time, must_be_quiet);
+  const RouterWaitResult wait_result = wait_for_routers(withdrawal_time, must_be_quiet, isolation_action);
   if (wait_result == RouterWaitResult::kResumed) {
     return {RequestOutcome::kRefused, std::string(kFailedReplacementMessage)};
   }
   if (wait_result == RouterWaitResult::kMoved) {
     // The wait can be shorter than ReplacementMonitor's detection time, so the primary checks the replacements again.
-    RequestResult confirmation = must_be_quiet && has_primary ? request_approval(/*is_forced=*/false) : result;
+    RequestResult confirmation =
+        must_be_quiet && has_primary ? request_approval(/*is_forced=*/false, IsolationAction::kResume) : result;
     if (confirmation.outcome == RequestOutcome::kRefused) {
       return_to_service();
       return confirmation;
@@ -183,7 +205,8 @@ RequestResult DrainController::withdraw_from_routers(bool is_forced, const std::
   return result;
 }
 
-DrainController::RouterWaitResult DrainController::wait_for_routers(Instant withdrawal_time, bool must_be_quiet) {
+DrainController::RouterWaitResult DrainController::wait_for_routers(Instant withdrawal_time, bool must_be_quiet,
+                                                                    IsolationAction isolation_action) {
   const Instant start = read_clock();
   // A router that has ignored the withdrawal so far must not pass for moved because of one gap in its traffic.
   const bool is_overdue = start - withdrawal_time > kRouterTimeout;
@@ -196,7 +219,7 @@ DrainController::RouterWaitResult DrainController::wait_for_routers(Instant with
   for (Instant now = start; now - last_activity < quiet_interval ||
                             (needs_long_silence && now < last_session_packet + kUnconfirmedQuietInterval);) {
     std::this_thread::sleep_for(kRouterPollInterval);
-    if (resume_if_replacements_failed()) return RouterWaitResult::kResumed;
+    if (check_replacements(isolation_action) == ReplacementCheck::kResumed) return RouterWaitResult::kResumed;
     now = read_clock();
     const bool has_timed_out = now - withdrawal_time > kRouterTimeout;
     const uint64_t previous_count = std::exchange(session_packet_count, plane_.count_session_packets());

@@ -56,15 +56,19 @@ class DrainController {
 
  private:
   enum class RouterWaitResult : uint8_t { kMoved, kTimedOut, kResumed };
+  /// What a withdrawn filter does while no node answers it.
+  enum class IsolationAction : uint8_t { kResume, kStandby, kIgnore };
+  /// kMissing lasts only until the replacements are back or count as failed.
+  enum class ReplacementCheck : uint8_t { kPassed, kMissing, kResumed };
 
-  /// Returns true if it has ended a filter's unforced withdrawal. The waits that hold mutex_ poll it.
-  bool resume_if_replacements_failed();
-  /// Waits for start_drain. It is refused at once if the filter has to return to service meanwhile.
-  replication::RequestResult request_approval(bool is_forced);
+  /// Ends a filter's unforced withdrawal if its replacements have failed. The waits that hold mutex_ poll it.
+  ReplacementCheck check_replacements(IsolationAction isolation_action);
+  /// Waits for start_drain and for missing replacements. It is refused at once if the filter returns to service.
+  replication::RequestResult request_approval(bool is_forced, IsolationAction isolation_action);
   std::future<replication::RequestResult> start_drain(bool is_forced);
   replication::RequestResult withdraw_from_routers(bool is_forced, const std::function<bool()>& is_spare = nullptr);
   /// Returns kTimedOut if packets of sessions still arrive after kRouterTimeout.
-  RouterWaitResult wait_for_routers(Instant withdrawal_time, bool must_be_quiet);
+  RouterWaitResult wait_for_routers(Instant withdrawal_time, bool must_be_quiet, IsolationAction isolation_action);
   void return_to_service();
   void update_standby();
   std::future<replication::RequestResult> finish_drain();

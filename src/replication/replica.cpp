@@ -197,6 +197,10 @@ void Replica::cancel_drain(Instant now) {
 
 bool Replica::have_replacements_failed() const { return parts_->drain.have_replacements_failed(); }
 
+bool Replica::are_replacements_missing() const { return parts_->drain.are_replacements_missing(); }
+
+bool Replica::are_replacements_unknown() const { return parts_->drain.are_replacements_unknown(); }
+
 bool Replica::update_standby() { return parts_->drain.update_standby(); }
 
 bool Replica::is_current() const { return parts_->core.local.summary.is_current; }

@@ -102,6 +102,9 @@ class Replica {
   void cancel_drain(Instant now);
   /// Returns true on a draining filter if the filters that took its traffic have all failed.
   [[nodiscard]] bool have_replacements_failed() const;
+  /// See ReplacementMonitor::are_missing and ReplacementMonitor::are_unknown.
+  [[nodiscard]] bool are_replacements_missing() const;
+  [[nodiscard]] bool are_replacements_unknown() const;
   /// Makes a drained filter degraded instead of down while it has lost all nodes, and returns true during that time.
   /// Its replacements may have failed, and a router that has a ready filter does not use it.
   bool update_standby();

@@ -38,6 +38,52 @@ def test_filter_returns_if_its_replacement_fails_during_the_wait(cluster: LocalC
     assert network.is_forwarded(nodes["filter-1"], 40000)
 
 
+def pause_other_nodes(nodes: dict[str, dict]) -> None:
+    """Isolates filter-1. `up` continues the nodes when it stops."""
+    pids = [node["pid"] for name, node in nodes.items() if name != "filter-1"]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    for pid in pids:
+        pause_process(pid)  # Waits until the signal has taken effect.
+
+
+@pytest.mark.parametrize("request_kind", ["drain", "sigterm"])
+def test_filter_returns_if_it_loses_all_nodes_during_the_wait(cluster: LocalCluster, request_kind: str) -> None:
+    network = Network(cluster)
+    network.establish_session(40000)
+    nodes = cluster.get_nodes()
+    # Without a BFD session, the wait for the routers lasts until 5 s after this packet.
+    assert network.is_forwarded(nodes["filter-1"], 40000)
+    with ThreadPoolExecutor() as executor:
+        if request_kind == "drain":
+            drain = executor.submit(cluster.run, "drain", "filter-1", expected_exit_code=1)
+        else:
+            os.kill(nodes["filter-1"]["pid"], signal.SIGTERM)
+        wait_until(lambda: get_filter_status(cluster)["is_draining"])
+        pause_other_nodes(nodes)
+    if request_kind == "drain":
+        assert "returned to service" in drain.result().stderr
+    else:
+        wait_until(lambda: "the stop is refused" in cluster.read_logs()["filter-1"], 15)
+    wait_until(lambda: get_filter_status(cluster)["state"] == "degraded")
+    assert get_filter_status(cluster)["pid"] == nodes["filter-1"]["pid"]
+    assert network.is_forwarded(nodes["filter-1"], 40000)
+
+
+def test_drained_filter_stays_if_it_loses_all_nodes_during_its_stop(cluster: LocalCluster, connect_router) -> None:
+    connect_router(cluster)
+    network = Network(cluster)
+    network.establish_session(40000)
+    cluster.run("drain", "filter-1")
+    nodes = cluster.get_nodes()
+    pause_other_nodes(nodes)
+    os.kill(nodes["filter-1"]["pid"], signal.SIGTERM)
+    wait_until(lambda: get_filter_status(cluster)["state"] == "degraded")
+    assert network.is_forwarded(nodes["filter-1"], 40000)
+    wait_until(lambda: "the stop is refused" in cluster.read_logs()["filter-1"], 15)
+    assert get_filter_status(cluster)["pid"] == nodes["filter-1"]["pid"]
+
+
 def test_drained_filter_returns_after_sigint_to_its_replacement(cluster: LocalCluster) -> None:
     pid = cluster.get_nodes()["filter-2"]["pid"]
     supervisor_pid = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])

@@ -74,7 +74,7 @@ void Drain::cancel() {
 bool Drain::have_replacements_failed() const { return replacements_ && replacements_->have_failed(); }
 
 bool Drain::update_standby() {
-  local_.is_standby = replacements_ && replacements_->are_unknown() && finish_time_ == kNever;
+  local_.is_standby = are_replacements_unknown() && finish_time_ == kNever;
   return local_.is_standby;
 }
 

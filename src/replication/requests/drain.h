@@ -26,6 +26,8 @@ class Drain {
   void advance_drain(Instant flush_point);
   /// Returns true on a draining filter if a router that used it has no other filter left.
   [[nodiscard]] bool have_replacements_failed() const;
+  [[nodiscard]] bool are_replacements_missing() const { return replacements_ && replacements_->are_missing(); }
+  [[nodiscard]] bool are_replacements_unknown() const { return replacements_ && replacements_->are_unknown(); }
   /// See Replica::update_standby.
   bool update_standby();
 

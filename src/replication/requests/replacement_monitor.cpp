@@ -58,6 +58,7 @@ void ReplacementMonitor::update_replacements() {
       (used_filters.any() || is_router_outage) && (routers_ & ~served_routers & ~restarting_routers_) == 0;
   const bool is_isolated = voter_answer_time_ != now && filter_answer_time_ <= voter_answer_time_ + kDiscoveryTime;
   if (is_replaced || is_isolated) replacement_time_ = now;
+  are_missing_ = replacements_.any() && !is_replaced && !is_isolated;
   const Instant silence_start = std::max({voter_answer_time_, filter_answer_time_, clock_.get_resume_time()});
   are_unknown_ =
       replacements_.any() && !is_replaced && (are_unknown_ || clock_.has_elapsed(silence_start, kDiscoveryTime));

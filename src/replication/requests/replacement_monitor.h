@@ -18,6 +18,8 @@ class ReplacementMonitor {
 
   void update_replacements();
   [[nodiscard]] bool have_failed() const;
+  /// Returns true while a router has no other filter. If that lasts for kDiscoveryTime, have_failed returns true.
+  [[nodiscard]] bool are_missing() const { return are_missing_; }
   /// Returns true from when all nodes have been silent for kDiscoveryTime until a replacement is heard of again.
   [[nodiscard]] bool are_unknown() const { return are_unknown_; }
 
@@ -40,6 +42,7 @@ class ReplacementMonitor {
   Instant use_time_ = kNever;
   /// When there was last no evidence of a router without a filter.
   Instant replacement_time_ = kNever;
+  bool are_missing_ = false;
   bool are_unknown_ = false;
 };
 

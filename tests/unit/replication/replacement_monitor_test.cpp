@@ -54,6 +54,16 @@ TEST_F(ReplacementMonitorTest, ReturnsWhenTheReplacementLosesOneRouter) {
   EXPECT_TRUE(wait_for_return(500ms));
 }
 
+TEST_F(ReplacementMonitorTest, ReportsAMissingReplacementBeforeItCountsAsFailed) {
+  const Replica& replica = cluster.get_node(kDrainedFilter).replica;
+  EXPECT_FALSE(replica.are_replacements_missing());
+  set_sessions({kReplacement}, 0b01);
+  EXPECT_TRUE(cluster.run_until([&] { return replica.are_replacements_missing(); }, 100ms));
+  EXPECT_FALSE(replica.have_replacements_failed());
+  set_sessions({kReplacement}, 0b11);
+  EXPECT_TRUE(cluster.run_until([&] { return !replica.are_replacements_missing(); }, 100ms));
+}
+
 TEST_F(ReplacementMonitorTest, ReturnsWhenTheReplacementLosesEveryRouter) {
   set_sessions({kReplacement}, 0);
   EXPECT_TRUE(wait_for_return(500ms));
