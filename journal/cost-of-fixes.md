@@ -42,3 +42,14 @@ So this load is beyond the newer filters' cores, and was just within those of th
 
 The release has no such scenario. cf8ec9e failed three of three runs (seeds 13112, 16843, 19205) and dropped no packet of an established
 session. It carried 1.56, 1.35 and 1.26 million changes per second, with 140, 180 and 301,545 violations of P1, and 130, 201 and 1,185 of P4.
+
+## `overload`
+
+These ran alternately on 238b59a and 9a2344e with `--scale 0.83`. `one-tuple` and `ten-servers` passed every run. Established packets lost:
+
+| Scenario | 238b59a | 9a2344e |
+|---|---|---|
+| `all-servers` | 0, 1,473, 1,530 | 0, 1,880, 0 |
+| `half-core` | 0, 69,147, 0 | 0, 0, 19,136 |
+
+An earlier commit had passed three runs of three on another machine. Whether the code or the machine is slower was not determined.
