@@ -10,6 +10,7 @@ between retries and first attempts only while all weights are 0. At a range, the
 
 **Fix:** At a service of several ports, it has the level of a first attempt of weight 0. That is below every retry, and above every first attempt
 at a port whose load its joins do not explain. All 500 clients connect. A single port is unchanged.
+[limits-3](limits-3-answered-syn-loses-to-a-spread-flood.md) later narrowed this rule.
 
 **Cost:** A retry at a flooded port leads by one level, as between any two ranks. That is less than a whole token where a filter's share is below
 40 flows per second.

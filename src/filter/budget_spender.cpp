@@ -54,10 +54,25 @@ Weight BudgetSpender::add_port_load(const Candidate& candidate, bool exceeds_wea
   return weight == kWeightMax ? weight : std::min<Weight>(weight, 1);
 }
 
+Budget& BudgetSpender::find_quiet_port_budget(const Candidate& candidate) const {
+  const uint64_t key = candidate.budget_key | kQuietPortKeyBit;
+  return BudgetTable::find_or_insert(state_.budgets.locate_budget(key), key, limiter_.get_time(), load_epoch_);
+}
+
+Priority BudgetSpender::make_attempt_priority(const Candidate& candidate, Rank rank, bool is_promoted) const {
+  const Weight weight = add_port_load(candidate);
+  // The quiet ports' budget has no load of its own, so its meter records the retries at flooded ports, for 2 to 9 s.
+  if (rank == Rank::kRetry && weight == kWeightMax && candidate.traffic_class == TrafficClass::kNewFlow) {
+    find_quiet_port_budget(candidate).load.add_load(LoadMeter::kUnit, load_epoch_);
+  }
+  const bool has_weighted_retries =
+      is_promoted && has_several_ports(candidate) && find_quiet_port_budget(candidate).load.get_count(load_epoch_) != 0;
+  return {rank, weight, is_promoted, has_weighted_retries};
+}
+
 bool BudgetSpender::add_quiet_port_charge(const Candidate& candidate, Priority priority) {
   if (priority.weight == kWeightMax || priority.rank >= Rank::kOverAllowance) return false;
-  const uint64_t key = candidate.budget_key | kQuietPortKeyBit;
-  return limiter_.add_charge(find_bucket(state_.budgets.locate_budget(key), key), candidate.rate / 4, priority) &&
+  return limiter_.add_charge(find_quiet_port_budget(candidate).bucket, candidate.rate / 4, priority) &&
          limiter_.add_charge(candidate.budget->bucket, candidate.rate, {Rank::kVerified, 0});
 }
 
@@ -97,7 +112,7 @@ bool BudgetSpender::add_site_packet(const Candidate& candidate, Rank rank, SiteB
 
 Reason BudgetSpender::charge_budgets(const Candidate& candidate, Rank rank, bool is_promoted) {
   const TrafficClassTraits& traits = get_traits(candidate.traffic_class);
-  const Priority priority{rank, add_port_load(candidate), is_promoted, is_promoted && has_several_ports(candidate)};
+  const Priority priority = make_attempt_priority(candidate, rank, is_promoted);
   if (!limiter_.add_charge(candidate.budget->bucket, candidate.rate, priority) &&
       !(has_several_ports(candidate) && add_quiet_port_charge(candidate, priority))) {
     return traits.refusal;

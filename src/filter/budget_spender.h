@@ -144,6 +144,9 @@ class BudgetSpender {
   bool add_provisional_charge(const Candidate& candidate, Priority priority);
   /// Returns the weight of the packet's port within its service, which is 0 unless that has several and is contended.
   Weight add_port_load(const Candidate& candidate, bool exceeds_weak_limit = false) const;
+  /// Counts the packet towards the load of its port, and returns its priority at its service's budget.
+  Priority make_attempt_priority(const Candidate& candidate, Rank rank, bool is_promoted) const;
+  Budget& find_quiet_port_budget(const Candidate& candidate) const;
   /// The quiet ports of a service keep a quarter of its budget, whatever the rank of a flood at its other ports.
   bool add_quiet_port_charge(const Candidate& candidate, Priority priority);
   /// Charges the packet to `budgets`, which have the site's rates of packets and bytes divided by `rate_divisor`.

@@ -25,7 +25,7 @@ struct Priority {
   Rank rank = Rank::kUnranked;
   Weight weight = 0;
   bool is_promoted = false;  ///< It goes between retries and first attempts, but keeps the reserve of `rank`.
-  bool has_weighted_competitors = false;  ///< Read only if `is_promoted`: other packets may have a weight above 0.
+  bool has_weighted_competitors = false;  ///< Read only if `is_promoted`: retries of kWeightMax compete with it.
 };
 
 }  // namespace seawall::filter

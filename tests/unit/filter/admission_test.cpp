@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <thread>
 
 #include "packet/parser.h"
@@ -381,6 +383,68 @@ TEST(Challenge, AnswersAboveTheAllowanceGoBetweenRetriesAndFirstAttemptsAtAnySer
     EXPECT_EQ(retry_count, 200) << service;
     EXPECT_GT(answered_count, 400) << service;
   }
+}
+
+constexpr std::string_view kPortRangeServer = "[[server]]\naddress = '203.0.113.10'\nservices = 'tcp/27000-28000'";
+
+/// The quarter of the budget that quiet ports keep can take the token just before an answered SYN.
+constexpr int kRefusedAnswerCountMax = 10;
+
+PacketSpec make_spread_syn(Address source, uint32_t number) {
+  PacketSpec syn = make_tcp(source, 1024 + number % 60'000, kTcpSyn);
+  syn.destination_port = 27'000 + number * 7 % 1001;
+  return syn;
+}
+
+/// Returns how many of 200 SYNs of one address are refused after their challenge, during a flood at all ports.
+int count_refused_answers(bool has_flooded_port) {
+  TestFilter test("[limits.default]\nflows_per_second = 20\n" + std::string(kPortRangeServer));
+  int refused_count = 0;
+  for (uint32_t step = 1; step <= 63'400; ++step) {
+    test.context.now += 1ms;
+    test.get_reason(make_spread_syn(make_spoofed_address(step), step));
+    if (has_flooded_port) {
+      PacketSpec syn = make_tcp(make_spoofed_address(1'000'000 + step), 1, kTcpSyn);
+      syn.destination_port = 27'500;
+      test.get_reason(syn);
+      syn.source = make_spoofed_address(1'000'000 + step - 1000);
+      if (step % 500 == 0) test.get_reason(syn);
+    }
+    if (step % 317 != 0) continue;
+    const PacketSpec syn = make_tcp(kPlayer, step, kTcpSyn);
+    if (test.is_forwarded(syn)) continue;
+    test.get_reason(answer_challenge(test, syn));
+    refused_count += test.is_forwarded(syn) ? 0 : 1;
+  }
+  return refused_count;
+}
+
+TEST(Challenge, AnswersAboveTheAllowanceGoBeforeAFloodAtAllPorts) {
+  EXPECT_LE(count_refused_answers(false), kRefusedAnswerCountMax);
+}
+
+TEST(KnownChallengeIssues, AnswersGoBeforeAFloodAtAllPortsBesideRetriesAtAFloodedPort) {
+  const int refused_count = count_refused_answers(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(refused_count, kRefusedAnswerCountMax), "refused_count");
+}
+
+TEST(Challenge, AnswersAtOtherPortsKeepOutNoRetryAtAFloodedPort) {
+  TestFilter test("[limits.default]\nflows_per_second = 200\n" + std::string(kPortRangeServer));
+  int retry_count = 0;
+  for (uint32_t step = 1; step <= 6000; ++step) {
+    test.send_traffic(2000, 1ms, make_spoofed_syn);
+    const PacketSpec syn = make_spread_syn(kPlayer, step);
+    if (!test.is_forwarded(syn)) {
+      test.get_reason(answer_challenge(test, syn));
+      test.get_reason(syn);
+    }
+    if (step % 20 != 0) continue;
+    test.get_reason(make_tcp(make_spoofed_address(1'000'000 + step), 1, kTcpSyn));
+    if (step <= 1000) continue;
+    const bool is_forwarded = test.is_forwarded(make_tcp(make_spoofed_address(999'000 + step), 1, kTcpSyn));
+    retry_count += is_forwarded && step > 2000 ? 1 : 0;
+  }
+  EXPECT_EQ(retry_count, 200);
 }
 
 TEST(Challenge, RefusesAWrongReusedOrOldCookie) {
