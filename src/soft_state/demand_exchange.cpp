@@ -12,6 +12,10 @@ constexpr double kDemandDecay = 0.95;
 constexpr double kFloodDemand = 2;
 /// The report of a busy limit without traffic. It keeps many idle filters from each holding the whole limit.
 constexpr double kIdleDemand = 1.0 / 32;
+/// A filter holds at least this multiple of its demand, if the other filters leave as much.
+constexpr double kDemandMargin = 1.5;
+/// The debt at a reduced share from which a limit is reported at once, like a new one.
+constexpr Duration kGrowthDebt = std::chrono::milliseconds(50);
 /// Every filter reports to every other. These intervals, for repeated reports and for one with a new limit, grow with
 /// the number of filters, so that the messages per filter do not.
 constexpr Duration kReportIntervalPerFilter = std::chrono::milliseconds(6);
@@ -34,7 +38,13 @@ void DemandExchange::add_sample(const DemandSample& sample, const Context& conte
     position = busy_limits_.emplace(sample.key, BusyLimit{.demand = demand, .peak = demand}).first;
     has_unreported_limit_ = true;
   }
-  position->second.limit_seconds += sample.limit_seconds;
+  BusyLimit& limit = position->second;
+  limit.limit_seconds += sample.limit_seconds;
+  if (limit.reduced_share == 0) return;
+  // Traffic that grows must not wait for the end of the measurement. One sample alone shows no growth.
+  const std::chrono::duration<double> cost(std::min(sample.limit_seconds / limit.reduced_share, 1.0));
+  if (limit.spent_until > context.now + kGrowthDebt) has_unreported_limit_ = limit.has_grown = true;
+  limit.spent_until = std::max(limit.spent_until, context.now) + std::chrono::duration_cast<Duration>(cost);
 }
 
 void DemandExchange::handle_report(NodeId source, const DemandReport& report, Instant now) {
@@ -64,9 +74,18 @@ void DemandExchange::update_shares(const Context& context) {
     context.send_message(context.other_filters, DemandReport{});
   }
   if (!std::exchange(are_shares_outdated_, false)) return;
-  for (const auto& [key, limit] : busy_limits_) {
-    if (limit.is_reported) set_share_(key, compute_share(key, context.filters_in_use));
+  for (auto& [key, limit] : busy_limits_) {
+    if (limit.is_reported) update_share(key, limit, context.filters_in_use);
   }
+}
+
+void DemandExchange::update_share(const LimitKey& key, BusyLimit& limit, uint32_t filters_in_use) {
+  const double available = compute_share(key, filters_in_use);
+  // The busy filters must not each hold the same unused rest, or a flood would get a burst of it at each.
+  const auto busy_filter_count = static_cast<double>(list_peer_demands(key).size() + 1);
+  const double needed = std::max({kDemandMargin * limit.demand, available / busy_filter_count, 1.0 / filters_in_use});
+  limit.reduced_share = limit.is_measured && needed < available ? needed : 0;
+  set_share_(key, limit.reduced_share != 0 ? needed : available);
 }
 
 bool DemandExchange::is_report_due(const Context& context) const {
@@ -101,6 +120,12 @@ bool DemandExchange::try_start_report(const Context& context) {
 void DemandExchange::send_report(const Context& context) {
   DemandReport report;
   for (auto& [key, limit] : busy_limits_) {
+    limit.is_measured = limit.is_reported && !limit.has_grown;
+    if (std::exchange(limit.has_grown, false)) {
+      const double demand_so_far = limit.limit_seconds / std::chrono::duration<double>(kMeasurementInterval).count();
+      limit.demand = std::min(std::max({limit.demand, limit.reduced_share, demand_so_far}), 1.0);
+      limit.spent_until = context.now;
+    }
     // No measurement covers the traffic of a new limit yet.
     const double demand = std::exchange(limit.is_reported, true)
                               ? std::max({limit.demand, limit.flood_peak, std::min(limit.peak, kIdleDemand)})
@@ -109,7 +134,8 @@ void DemandExchange::send_report(const Context& context) {
   }
   context.send_message(context.other_filters, report);
   report_time_ = context.now;
-  are_shares_outdated_ |= std::exchange(has_unreported_limit_, false);
+  has_unreported_limit_ = false;
+  are_shares_outdated_ = true;
 }
 
 std::vector<double> DemandExchange::list_peer_demands(const LimitKey& key) const {

@@ -21,7 +21,8 @@ struct DemandSample {
 /// its equal share, which keeps that bound in a partition. No reports are sent while no filter is busy.
 ///
 /// A filter reports its current demand, so that a share follows a session to another filter. After a flood it reports
-/// its decaying peak instead, so that the next pulse does not find the other filters idle.
+/// its decaying peak instead, so that the next pulse does not find the other filters idle. Busy filters also divide the
+/// part that none of them uses, and one whose traffic outgrows that reduced share reports at once.
 class DemandExchange {
  public:
   static constexpr Duration kMeasurementInterval = std::chrono::milliseconds(100);
@@ -39,11 +40,15 @@ class DemandExchange {
 
  private:
   struct BusyLimit {
-    double demand = 0;         ///< A fraction of the limit, in the latest measurement.
-    double peak = 0;           ///< Of `demand`; it decays. The limit is busy while it is high.
-    double flood_peak = 0;     ///< `peak` when the site's demand was last that of a flood; it decays too.
-    double limit_seconds = 0;  ///< The sum of the samples since measurement_time_.
-    bool is_reported = false;  ///< The share is raised only once the other filters have been told.
+    double demand = 0;                     ///< A fraction of the limit, in the latest measurement.
+    double peak = 0;                       ///< Of `demand`; it decays. The limit is busy while it is high.
+    double flood_peak = 0;                 ///< `peak` when the site's demand was last that of a flood; it decays too.
+    double limit_seconds = 0;              ///< The sum of the samples since measurement_time_.
+    bool is_reported = false;              ///< The share is raised only once the other filters have been told.
+    bool is_measured = false;              ///< The latest report was not an early one for new or growing traffic.
+    bool has_grown = false;                ///< Since that report, the traffic has exceeded `reduced_share`.
+    double reduced_share = 0;              ///< The share while it is less than the other filters leave, else 0.
+    Instant spent_until = Instant::min();  ///< The time until which the samples use up `reduced_share`.
   };
 
   struct PeerReport {
@@ -55,6 +60,7 @@ class DemandExchange {
   void measure_demands(const Context& context);
   bool try_start_report(const Context& context);
   void send_report(const Context& context);
+  void update_share(const LimitKey& key, BusyLimit& limit, uint32_t filters_in_use);
   std::vector<double> list_peer_demands(const LimitKey& key) const;
   double compute_share(const LimitKey& key, uint32_t filters_in_use) const;
 

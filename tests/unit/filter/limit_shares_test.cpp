@@ -120,6 +120,42 @@ TEST_P(LimitSharesTest, PulsesAtEveryFilterStayWithinTheLimit) {
   EXPECT_LE(admitted_count, (6 * 0.51 + 1) * packets_per_second_max) << "the limit, and a burst of 1 s";
 }
 
+TEST_P(LimitSharesTest, FloodAfterAMovedStreamStaysBelowTwiceTheLimit) {
+  const auto filter_count = static_cast<double>(nodes.size());
+  const auto count_admitted = [&](double site_rate, std::chrono::milliseconds duration) {
+    return site_rate * packets_per_second_max * static_cast<double>(duration.count()) / 1000 -
+           count_drops(std::vector(nodes.size(), site_rate / filter_count), duration);
+  };
+  for (const Duration phase : {0ms, 30ms, 60ms}) {
+    for (size_t id = 0; id < nodes.size(); ++id) {
+      std::vector<double> rates(nodes.size());
+      rates[id] = 0.8;
+      count_drops(rates, 300ms);
+    }
+    // With the last phase, half of the filters keep a little more than their equal share.
+    count_drops(std::vector(nodes.size() / 2, phase == 60ms ? 1.2 / filter_count : 0), 200ms + phase);
+    const double burst_count = count_admitted(60, 100ms);
+    EXPECT_LT(burst_count + count_admitted(4, 900ms), 2 * packets_per_second_max);
+    count_drops({}, 10s);
+  }
+}
+
+TEST_P(LimitSharesTest, StreamThatReturnsToAFilterLosesNothing) {
+  for (size_t index = 0; index < 20; ++index) {
+    std::vector<double> rates(nodes.size());
+    rates[index % 3] = 0.8;
+    EXPECT_EQ(count_drops(rates, 717ms), 0) << "move " << index;
+  }
+}
+
+TEST_P(LimitSharesTest, StreamWithPausesKeepsItsBurst) {
+  count_drops({0.85}, 1s);
+  for (int burst = 0; burst < 5; ++burst) {
+    count_drops({}, 490ms);
+    EXPECT_EQ(count_drops({10}, 15ms), 0) << "burst " << burst;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Sites, LimitSharesTest, testing::Combine(testing::Values(3, 8), testing::Bool()));
 
 using KnownLimitShareIssues = LimitSharesTest;
