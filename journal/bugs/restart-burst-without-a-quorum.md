@@ -8,8 +8,7 @@ second. With a quorum it passed 1,856. Each restart added that burst again.
 **Cause:** The slow start began only when a serving filter was a member, and no process can join without a quorum.
 `RestartsOfAFilterAddNoBurst` sets the start time itself, so it could not show that.
 
-**Fix:** The slow start begins when a filter starts to serve, and again when it joins. The same run now passes 1,856 packets without a quorum too.
+**Fix:** aa9ee54 began the slow start when a filter started to serve, and again when it joined. The slow start has since been
+[reverted](slow-start-refuses-verified-clients.md), so every restart adds this burst; see [checks-4](checks-4-initial-bursts.md).
 
-**Cost:** A filter that serves as `degraded` before it joins has two slow starts, which may overlap. They affect only contended budgets.
-
-**Test:** `BudgetShare.StartsWhenARestartedFilterServesWithOrWithoutAQuorum` failed before the fix.
+**Test:** `KnownBudgetIssues.RestartsOfAFilterAddNoBurst`, expected to fail.

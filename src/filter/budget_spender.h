@@ -81,13 +81,6 @@ class BudgetSpender {
         starts_flow(candidate.traffic_class) && (site_refusals_ & to_bit(rank, candidate.weight)) != 0;
     return is_refused ? Reason::kSiteBudget : charge_budgets(candidate, rank, is_promoted);
   }
-  /// A route change must cost a session no packet, so its fragments are exempt from the Limiter's slow start.
-  Reason charge_session_fragment(const Candidate& candidate, Rank rank) {
-    return limiter_.bypass_slow_start([&] { return charge_attempt(candidate, rank); });
-  }
-  /// Returns the result of `charge_packet`. A flow that fits its budget must survive a route change, so it repays no
-  /// burst.
-  Reason charge_without_repayment(auto charge_packet) { return limiter_.waive_repayment(charge_packet); }
   /// Charges a packet of a provisional flow or an expected reply. `is_heavy` says that it exceeds a player's rate.
   Reason charge_admitted_flow(const Candidate& candidate, FlowCache::Entry entry, bool is_heavy);
   /// Beyond the limit on weak traffic, an active flow needs a token of the budget of provisional flows too.

@@ -65,7 +65,7 @@ std::span<const Verdict> Filter::classify_batch(std::span<const ByteView> datagr
   } else {
     const rules::RuleSet& rules = *context.rules;
     cache_time_ = FlowCache::to_time(context.now);
-    limiter_.begin_batch(context.now, context.filters_in_use, context.share_start_time);
+    limiter_.begin_batch(context.now, context.filters_in_use);
     admission_.begin_batch(context);
     session_cap_.begin_batch(context);
     rule_counters_.select_rules(rules);

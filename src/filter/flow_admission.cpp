@@ -219,12 +219,13 @@ void FlowAdmission::admit_packet(Candidate& candidate) {
   spender_.select_budget(candidate, static_cast<TrafficClass>(static_cast<int>(TrafficClass::kProvisional) +
                                                               static_cast<int>(entry->kind)));
   spender_.add_load(candidate);
-  candidate.reason = spender_.charge_without_repayment([&] {
-    if (entry->kind == FlowCache::EntryKind::kActiveFlow) return admit_active_flow(candidate, entry->priority.rank);
-    return spender_.charge_admitted_flow(
+  if (entry->kind == FlowCache::EntryKind::kActiveFlow) {
+    candidate.reason = admit_active_flow(candidate, entry->priority.rank);
+  } else {
+    candidate.reason = spender_.charge_admitted_flow(
         candidate, *entry,
         !entry->is_in_handshake() && is_heavy(*candidate.packet, *candidate.service->limits, candidate.flow_hash));
-  });
+  }
   return true;
 }
 
@@ -443,8 +444,7 @@ Reason FlowAdmission::admit_later_fragment(Candidate& candidate) {
   const uint32_t site_rate = candidate.rate;
   const bool is_near_limit = candidate.budget->bucket.total.get_debt(now_) > LimitShares::kNearLimitDebt;
   if (is_divided_by_demand) raise_fragment_share(candidate);
-  const Reason reason = level == PairLevel::kNone ? spender_.charge_attempt(candidate, rank)
-                                                  : spender_.charge_session_fragment(candidate, rank);
+  const Reason reason = spender_.charge_attempt(candidate, rank);
   const soft_state::LimitKey key{candidate.packet->destination, LimitShares::kFragmentsCode};
   if (is_divided_by_demand && (is_near_limit || state_.limit_shares.get_share(key) != 0)) {
     if (is_admission(reason) && site_rate <= kCountedFragmentRateMax) {

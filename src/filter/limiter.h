@@ -4,7 +4,6 @@
 #include <array>
 #include <cstdint>
 #include <span>
-#include <utility>
 
 #include "base/error.h"
 #include "filter/rank.h"
@@ -19,40 +18,13 @@ namespace seawall::filter {
 /// with one. The promised bound is 1 s: the rest covers the 120 ms for which a ready filter may not know that another
 /// has joined.
 ///
-/// A filter that gains its share has full buckets, although its predecessor or its peers may have spent those tokens.
-/// In the slow start that follows, the tolerances above 0.3 s grow gradually and a contended token costs twice as much,
-/// which repays the whole burst. Traffic that contends for no budget is unaffected, and admitted flows repay nothing.
-///
 /// A packet may need tokens of several buckets. add_charge only reads, and commit_charges takes them all, so a refusal
 /// writes nothing and wastes no token.
 class Limiter {
  public:
-  void begin_batch(Instant now, uint32_t filters_in_use, Instant share_start_time = Instant::min()) {
+  void begin_batch(Instant now, uint32_t filters_in_use) {
     now_ = to_bucket_time(now);
     filters_in_use_ = filters_in_use;
-    level_step_ = kLevelStepMin;
-    if (now < share_start_time + kSlowStartDuration) {
-      // The lower bound keeps the ranks apart.
-      const Duration age = std::max(now - share_start_time, kSlowStartDuration / 8);
-      level_step_ = kLevelStepMin * age.count() / kSlowStartDuration.count();
-    }
-  }
-
-  /// Returns the result of `charge_packet`, whose charges are exempt from the slow start.
-  auto bypass_slow_start(auto charge_packet) {
-    const BucketTime level_step = std::exchange(level_step_, kLevelStepMin);
-    const auto result = charge_packet();
-    level_step_ = level_step;
-    return result;
-  }
-
-  /// Returns the result of `charge_packet`, whose tokens have their normal cost unless its rank is kOverAllowance.
-  /// The tolerances stay those of the slow start, which keeps the order of the ranks.
-  auto waive_repayment(auto charge_packet) {
-    is_repayment_waived_ = true;
-    const auto result = charge_packet();
-    is_repayment_waived_ = false;
-    return result;
   }
 
   BucketTime get_time() const { return now_; }
@@ -68,22 +40,19 @@ class Limiter {
     const BucketTime token_cost = compute_cost(rate, filters_in_use_);
     const BucketTime cost_max = token_count == 1 ? token_cost : std::min(token_cost, kBucketSecond) * UINT16_MAX;
     const BucketTime debt = read_debt(bucket, cost_max);
-    const uint32_t factor = get_slow_start_factor(debt, token_cost);
     TokenBucket* reserve = nullptr;
-    if (priority.rank == Rank::kInvalid || debt > compute_tolerance(token_cost * factor, get_level(priority))) {
+    if (priority.rank == Rank::kInvalid || debt > compute_tolerance(token_cost, get_level(priority))) {
       if (priority.rank == Rank::kVerified || priority.rank == Rank::kUnranked) return discard_charges();
       reserve = &bucket.reserves[static_cast<size_t>(std::min(priority.rank, Rank::kOverAllowance)) - 1];
       if (read_debt(*reserve, cost_max * kReserveDivisor) >
               compute_tolerance(token_cost * kReserveDivisor, kWeightMax - priority.weight) ||
-          debt > compute_tolerance(token_cost * factor, kReserveLevel)) {
+          debt > compute_tolerance(token_cost, kReserveLevel)) {
         return discard_charges();
       }
     }
     SEAWALL_ASSERT(charge_count_ < charges_.size());
-    const uint32_t repayment_factor = is_repayment_waived_ && priority.rank < Rank::kOverAllowance ? 1 : factor;
-    charges_[charge_count_++] = {
-        &bucket.total, reserve,
-        repayment_factor * (token_count == 1 ? token_cost : compute_cost(rate, filters_in_use_, token_count))};
+    charges_[charge_count_++] = {&bucket.total, reserve,
+                                 token_count == 1 ? token_cost : compute_cost(rate, filters_in_use_, token_count)};
     return true;
   }
 
@@ -120,9 +89,8 @@ class Limiter {
   bool try_take(TokenBucket& bucket, uint32_t rate, uint32_t sharer_count) {
     if (rate == 0) return false;
     const BucketTime cost = compute_cost(rate, sharer_count);
-    const BucketTime debt = read_debt(bucket, cost);
-    if (debt > kBucketSecond / 2) return false;
-    take_tokens(bucket, cost * get_slow_start_factor(debt, cost));
+    if (read_debt(bucket, cost) > kBucketSecond / 2) return false;
+    take_tokens(bucket, cost);
     return true;
   }
 
@@ -131,9 +99,6 @@ class Limiter {
   static constexpr BucketTime kLevelStepMin = kBucketSecond / 40;
   static constexpr int kLevelsPerRank = kWeightMax + 1;
   static constexpr int kReserveLevel = 5 * kLevelsPerRank + 1;
-  /// Half of the rate for this long equals kBaseTolerance plus the levels above it, whose tokens cost twice as much.
-  static constexpr Duration kSlowStartDuration =
-      std::chrono::milliseconds((2 * kBaseTolerance + kReserveLevel * kLevelStepMin) * 1000 / kBucketSecond);
   static constexpr BucketTime kReserveDivisor = 16;
   static constexpr BucketTime kLeaseDuration = kBucketSecond / 1000;
   static constexpr BucketTime kLeasedTokenCountMax = 64;
@@ -161,13 +126,8 @@ class Limiter {
   }
 
   /// Even at a low rate, the lowest weight leads the highest by a whole token.
-  BucketTime compute_tolerance(BucketTime token_cost, int level) const {
-    return kBaseTolerance + level * std::max(level_step_, token_cost / kWeightMax + 1);
-  }
-
-  /// A share below 27 tokens per second is exempt: twice its `token_cost` would raise the tolerances.
-  uint32_t get_slow_start_factor(BucketTime debt, BucketTime token_cost) const {
-    return level_step_ < kLevelStepMin && debt > kBaseTolerance && 2 * token_cost < kWeightMax * kLevelStepMin ? 2 : 1;
+  static BucketTime compute_tolerance(BucketTime token_cost, int level) {
+    return kBaseTolerance + level * std::max(kLevelStepMin, token_cost / kWeightMax + 1);
   }
 
   static bool is_leased(BucketTime cost) { return cost <= kLeaseDuration / 8; }
@@ -206,8 +166,6 @@ class Limiter {
   }
 
   BucketTime now_ = 0;
-  BucketTime level_step_ = kLevelStepMin;  ///< Lower only during a slow start.
-  bool is_repayment_waived_ = false;
   uint32_t filters_in_use_ = 1;
   size_t charge_count_ = 0;
   /// A new flow needs the most: three of its service, two of its server and three of the site.

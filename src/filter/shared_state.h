@@ -133,7 +133,6 @@ struct BatchContext {
   bool has_quorum = true;
   bool local_bypass = false;
   OverloadLevel overload_level = OverloadLevel::kNone;
-  Instant share_start_time = Instant::min();  ///< When this filter last gained its share of the budgets.
 };
 
 /// Returns the key of an inbound TCP or UDP packet.

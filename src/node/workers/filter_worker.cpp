@@ -34,7 +34,6 @@ void FilterWorker::update_context(const BatchView& view) {
   context_ = {view.now,           view.rules,
               view.observer_mode, budget_divisor_.update_divisor(view.now, view.filters_in_use),
               view.has_quorum,    view.local_bypass};
-  context_.share_start_time = view.share_start_time;
 }
 
 void FilterWorker::process_datagrams(std::span<const Datagram> datagrams, const BatchView& view) {

@@ -43,8 +43,6 @@ struct BatchView {
   ObserverMode observer_mode;
   /// The number of filters that share each site-wide budget; at least 1.
   uint32_t filters_in_use = 1;
-  /// See Lease::share_start_time.
-  Instant share_start_time = Instant::min();
   /// False while no session can be established; filters then use the larger provisional budget.
   bool has_quorum = false;
   /// The trackers that may own half-open flows, by node id.

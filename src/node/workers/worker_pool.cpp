@@ -48,7 +48,6 @@ class WorkerPool::Worker final : public WorkerHandle {
              .rule_version = state.rule_version,
              .observer_mode = state.lease.get_observer_mode(now),
              .filters_in_use = state.lease.filters_in_use,
-             .share_start_time = state.lease.share_start_time,
              .has_quorum = state.lease.has_tracker_quorum,
              .usable_trackers = state.lease.usable_trackers,
              .cluster = state.cluster.get(),

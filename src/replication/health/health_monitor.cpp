@@ -91,7 +91,6 @@ void HealthMonitor::update_health() {
   const bool is_ready = unready_step_ == UnreadyStep::kNone;
   update_service(lease, is_ready);
   lease.filters_in_use = count_filters_in_use(is_ready);
-  update_budget_share(lease);
   lease.ready_until = is_ready ? std::min(basis_ + kCurrentLease, rule_deadline) : kNever;
   lease.is_swapping_rules = is_ready && rule_deadline != Instant::max();
   if (!is_ready || !was_ready) ready_since_ = is_ready ? clock_.get_now() : Instant::max();
@@ -187,18 +186,6 @@ uint32_t HealthMonitor::count_filters_in_use(bool is_ready) const {
     return !is_ready || store_.get_state().members.at(filter).incarnation != 0;
   };
   return std::max<uint32_t>(std::ranges::count_if(peers_.get_filters(), may_be_in_use), 1);
-}
-
-void HealthMonitor::update_budget_share(Lease& lease) {
-  const NodeId local_id = peers_.get_local_id();
-  // Traffic arrives before the voters report this filter's new BFD session.
-  const bool is_unrouted =
-      site_.unrouted_filters.value_or(NodeSet()).test(local_id) && local_.routing.ready_routers == 0;
-  ShareState share = ShareState::kNone;
-  if (peers_.is_filter(local_id) && lease.is_serving && !is_unrouted) {
-    share = local_.is_member() ? ShareState::kMember : ShareState::kNonMember;
-  }
-  if (std::exchange(share_state_, share) < share) lease.share_start_time = clock_.get_now();
 }
 
 void HealthMonitor::update_site(Lease& lease) {

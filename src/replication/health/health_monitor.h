@@ -51,9 +51,6 @@ class HealthMonitor {
   [[nodiscard]] NodeSet find_peers_ahead() const { return gate_.find_peers_ahead(); }
 
  private:
-  /// Each step up begins a slow start. A non-member spends a share too, but ready filters count it only once it joins.
-  enum class ShareState : uint8_t { kNone, kNonMember, kMember };
-
   [[nodiscard]] UnreadyStep find_unready_step() const;
   /// The interface silently drops frames above its MTU. The routers' MTU is unknown, so that of most voters stands for
   /// it.
@@ -67,7 +64,6 @@ class HealthMonitor {
   /// from a cut-off one that routers use too, so it counts them all. Neither counts a peer that a voter reports as
   /// drained, and a ready filter does not count one that a voter reports as unrouted.
   [[nodiscard]] uint32_t count_filters_in_use(bool is_ready) const;
-  void update_budget_share(Lease& lease);
   void update_site(Lease& lease);
   /// Updates LocalState::is_partly_connected. Of the other trackers that another voter names as usable, returns those
   /// that this one hears and, unless that leaves none, that hear all the others.
@@ -99,7 +95,6 @@ class HealthMonitor {
   /// After a cancelled leave, the node serves only once a verified peer has answered its new incarnation.
   uint64_t witnessed_incarnation_;
   bool has_served_ = false;
-  ShareState share_state_ = ShareState::kNone;
   bool is_worker_stalled_ = false;
   Instant eligible_since_ = kNever;
   Instant rules_outdated_since_ = kNever;

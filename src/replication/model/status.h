@@ -40,8 +40,6 @@ struct Lease {
   NodeSet usable_trackers;
   /// The number of filters among which a site-wide budget is divided; at least 1.
   uint32_t filters_in_use = 1;
-  /// When this filter last gained its share of the budgets, which its predecessor or its peers had until then.
-  Instant share_start_time = Instant::min();
   /// False after 650 ms, longer than a view change, in which no session could have been established.
   bool has_tracker_quorum = false;
   /// The node is ready only by the grace period for swapping to the active rule set.

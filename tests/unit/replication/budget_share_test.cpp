@@ -58,48 +58,6 @@ TEST(BudgetShare, ExcludesAFilterWhileNoRouterUsesIt) {
   }
 }
 
-TEST(BudgetShare, StartsAgainOnlyAfterAnotherProcessHadIt) {
-  TestCluster cluster(3, 3);
-  cluster.start_all();
-  Instant start_time = Instant::min();
-  const auto has_started_again = [&] {
-    cluster.run_for(1s);
-    const Instant previous_time = std::exchange(start_time, cluster.get_node(3).lease.share_start_time);
-    return start_time > previous_time;
-  };
-  EXPECT_TRUE(has_started_again());
-
-  cluster.get_node(3).routing = kUnrouted;
-  EXPECT_FALSE(has_started_again());
-  cluster.get_node(3).routing = kRouted;
-  EXPECT_TRUE(has_started_again());
-
-  cluster.run_request(3,
-                      [](Replica& replica, RequestId request, Instant now) { replica.start_drain(request, {}, now); });
-  EXPECT_FALSE(has_started_again());
-  cluster.get_node(3).replica.cancel_drain(cluster.now);
-  EXPECT_TRUE(has_started_again());
-
-  cluster.kill_node(0);
-  cluster.kill_node(1);
-  EXPECT_FALSE(has_started_again());
-}
-
-TEST(BudgetShare, StartsWhenARestartedFilterServesWithOrWithoutAQuorum) {
-  TestCluster cluster(3, 3);
-  cluster.start_all();
-  for (const bool has_quorum : {true, false}) {
-    if (!has_quorum) {
-      cluster.kill_node(0);
-      cluster.kill_node(1);
-    }
-    cluster.run_for(2s);
-    const Lease& lease = cluster.start_node(3).lease;
-    ASSERT_TRUE(cluster.run_until([&] { return lease.is_serving; }));
-    EXPECT_GE(lease.share_start_time, cluster.now - 10ms) << "has_quorum " << has_quorum;
-  }
-}
-
 TEST(BudgetShare, CountsAnUnroutedFilterWhileARouterMayIgnoreBfd) {
   TestCluster cluster(3, 3);
   cluster.start_all();
