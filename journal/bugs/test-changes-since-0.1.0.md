@@ -124,7 +124,7 @@ become weaker, and hid a bug.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `RestartsOfAFilterAddNoBurst` | It sets the time of the slow start itself; the bound fell from 5,016 to 4,000 | **Weaker:** nothing checked that a restart sets that time. **Restored** by a new test, which found [a bug](restart-burst-without-a-quorum.md). |
+| `RestartsOfAFilterAddNoBurst` | It sets the time of the slow start itself; the bound fell from 5,016 to 4,000 | **Weaker:** nothing checked that a restart sets that time. **Restored** by a new test, which found [a bug](restart-burst-without-a-quorum.md). The slow start was then reverted, and the original test is back. |
 | `PushMerge.MatchesTheModel` | The model ignores an outdated state only if an edit, and not a push, removed the server | **Replaced:** the old model contradicts `ServerThatAPushRemovedCanReturnInItsFirstForm`. The seeds, steps and exact comparison are the same. |
 | `UnrecordedServerSurvivesAPushOfAllServers` | The first push is the text of `rules show` | **Replaced:** that is the trigger of merges-3. The old input was an ordinary file, whose servers the next file removes, as the manual says. |
 | The rest of `edit_record_test.cpp` | The editor is reopened before each change | **As strict.** All 20 tests also pass without that. |
@@ -137,8 +137,7 @@ become weaker, and hid a bug.
 
 These remain **open**:
 
-- Only unit tests cover the slow start and the hold for class moves, each side with a stub of the other. No test fails if a node does not pass
-  `share_start_time` to its workers, or reports a scan as complete too early. The former was checked once on real nodes.
+- Only unit tests cover the hold for class moves, each side with a stub of the other. No test fails if a node reports a scan as complete too early.
 - `test_a_next_hop_without_bird_keeps_the_traffic_if_no_probe_returns` is an expected failure that may also pass.
 
 ## Review of 16ee08e
