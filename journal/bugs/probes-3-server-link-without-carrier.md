@@ -12,6 +12,6 @@ kernel's reverse path check is not, so probes get a mark whose policy rules give
 cases lose 0 of 10,705 packets, and 109 in the 60 ms of BFD.
 
 **Cost:** Three IPv4 policy rules, shared with [probes-1](probes-1-next-hop-without-uplink.md). Without carrier, IPv4 packets for the servers follow
-the next matching route, as when the link is set down. A default route may loop them until their TTL expires.
+the next matching route. A default route looped them until [routes-1](routes-1-loop-without-carrier.md).
 
 **Test:** `test_a_probe_returns_only_while_the_server_link_has_carrier` in `tests/interop/test_router_faults.py`.

@@ -81,6 +81,99 @@ def test_a_backup_route_over_the_node_link_carries_port_4789(site: RoutedSite, r
     assert select.select([server], [], [], 1)[0]
 
 
+def remove_server_carrier(site: RoutedSite) -> None:
+    site.servers.run_script("ip link set eth0 down")
+    wait_until(lambda: "linkdown" in site.router.run_command("ip", "route", "show", "dev", "servers"))
+
+
+@pytest.mark.parametrize(("link", "expected_count"), [("uplink", 0), ("node_link", 1)])
+def test_a_server_link_without_carrier_causes_no_routing_loop(site: RoutedSite, link: str, expected_count: int) -> None:
+    """The gateway routes the servers' prefix back. As a backup on the nodes' link, it gets the packet once."""
+    node = create_node(site)
+    gateway, address = (site.internet, CLIENT_ADDRESSES[0]) if link == "uplink" else (node, NODE_ADDRESS)
+    gateway.run_script("sysctl -q net.ipv4.ip_forward=1")
+    site.router.run_script(f"ip route add default via {address}")
+    send_output, server = open_filter_output(node), bind_socket(site.servers, UDP_SERVER)
+    capture = open_socket(gateway, socket.AF_PACKET, socket.SOCK_DGRAM)
+    capture.bind(("eth0", 0x0800))
+    remove_server_carrier(site)
+    send_output("203.0.113.99", server, b"filtered")
+    packet_count = 0
+    while select.select([capture], [], [], 5 if packet_count < expected_count else 0.2)[0]:
+        packet_count += capture.recv(2000)[28:] == b"filtered"
+    assert packet_count == expected_count
+
+
+def test_a_probe_returns_if_the_server_route_is_in_another_table(site: RoutedSite) -> None:
+    node = create_node(site)
+    site.router.run_script("""
+        ip route add 198.51.100.0/24 dev servers table 50; ip rule add priority 2000 lookup 50
+        ip route del 198.51.100.0/24 dev servers table main; ip route add default via 203.0.113.7""")
+    send_output, receiver = open_filter_output(node), bind_socket(node, NODE_ADDRESS)
+    send_output("198.51.100.170", receiver, bytes(8))
+    assert receiver.recv(100) == bytes(8)
+    site.servers.run_script("ip link set eth0 down")
+    wait_until(lambda: "linkdown" in site.router.run_command("ip", "route", "show", "table", "50"))
+    send_output("198.51.100.170", receiver, bytes(8))
+    send_output(CLIENT_ADDRESSES[0], receiver, b"end")
+    assert receive_until(receiver, b"end") == b"end"
+
+
+def test_a_repeated_create_keeps_the_reverse_path_rule(site: RoutedSite) -> None:
+    site.router.run_command(ROUTER_FILES / "tunnels", "create")
+    script = """
+        ip() {  # Prints the number of reverse path rules for the servers before each command.
+          command ip rule list priority 1 iif servers | wc -l >&3
+          command ip "$@"
+        }
+        source "$0" create 3>&1"""
+    assert set(site.router.run_command("bash", "-c", script, ROUTER_FILES / "tunnels").split()) == {"1"}
+
+
+def test_no_probe_returns_without_carrier_beside_a_covering_route(
+    site: RoutedSite, request: pytest.FixtureRequest
+) -> None:
+    node = create_node(site)
+    site.router.run_script("ip route add 198.51.0.0/16 via 203.0.113.7")
+    send_output, receiver = open_filter_output(node), bind_socket(node, NODE_ADDRESS)
+    remove_server_carrier(site)
+    send_output("198.51.100.170", receiver, bytes(8))
+    send_output(CLIENT_ADDRESSES[0], receiver, b"end")
+    payloads = receive_until(receiver, b"end")
+    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="the covering route has carrier"))
+    assert payloads == b"end"
+
+
+def test_ipv6_takes_a_backup_route_without_carrier(site: RoutedSite, request: pytest.FixtureRequest) -> None:
+    create_node(site)
+    site.router.run_script("""
+        ip address add fd00::1/64 dev scrub nodad; ip route add 2001:db8:5ea::/48 via fd00::2 metric 2000""")
+    remove_server_carrier(site)
+    route = site.router.run_command("ip", "route", "get", IPV6_SERVER)
+    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="IPv6 routes ignore carrier"))
+    assert "dev scrub" in route
+
+
+def test_a_backup_route_needs_no_route_to_the_client(site: RoutedSite, request: pytest.FixtureRequest) -> None:
+    host = create_node(site)
+    host.run_script(f"ip address add {UDP_SERVER} dev lo")
+    site.router.run_script(f"ip link set uplink down; ip route add {UDP_SERVER} via {NODE_ADDRESS}")
+    server = bind_socket(host, UDP_SERVER)
+    open_filter_output(host)(CLIENT_ADDRESSES[0], server, b"filtered")
+    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="the reverse path check fails"))
+    assert select.select([server], [], [], 1)[0]
+
+
+def test_a_protected_node_address_behind_a_route_is_closed(site: RoutedSite, request: pytest.FixtureRequest) -> None:
+    node = create_node(site)
+    node.run_script("ip address add 198.51.100.201 dev lo")
+    site.router.run_script(f"ip route add 198.51.100.201 via {NODE_ADDRESS}")
+    receiver = bind_socket(node, "198.51.100.201", 7490)
+    bind_socket(site.internet, CLIENT_ADDRESSES[0]).sendto(b"outsider", receiver.getsockname())
+    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="it is taken for a server's"))
+    assert not select.select([receiver], [], [], 1)[0]
+
+
 @pytest.mark.parametrize("route_command", ["", "ip route add default via 203.0.113.7"], ids=["no_route", "default"])
 def test_a_probe_returns_only_while_the_server_link_has_carrier(site: RoutedSite, route_command: str) -> None:
     node = create_node(site)
