@@ -84,6 +84,12 @@ def test_tracker_does_not_deny_a_block_that_a_filter_runs(cluster: LocalCluster)
         return cluster.send_admin_request("tracker-1", "GET", "/v1/rules/blocks")
 
     wait_until(lambda: "filters run version 2" in read_blocks()[1])
+    # An unconfirmed change still reaches the hazard check, so it can replace the pending set.
+    status, reply = cluster.send_admin_request("tracker-1", "POST", "/v1/rules/block?source=0.0.0.0/0&for=1h")
+    assert status == 409, reply
+    assert "confirm" in reply
+    explanation = cluster.run_json("explain", "udp", f"{CLIENT}:5000", f"{SERVER}:27015")
+    assert explanation["rule_version"] == (2 if explanation["reason"] == "block_rule" else 1), explanation
     for path in partial_paths:
         path.rmdir()
     wait_until(lambda: CLIENT in read_blocks()[1])

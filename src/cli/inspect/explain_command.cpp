@@ -114,14 +114,14 @@ std::string format_explanation(const nlohmann::json& explanation) {
 
 void explain_tuple(Explainer& explainer, Bytes frame, bool print_json) {
   nlohmann::json explanation = explain_packets(explainer, std::array{TimedFrame{{}, std::move(frame)}}).at(0);
-  explanation["rule_version"] = explainer.get_rules().get_version();
+  explanation["rule_version"] = explainer.get_rule_version();
   if (print_json) {
     fmt::print("{}\n", explanation.dump(2));
     return;
   }
   fmt::print("{}: {}\n  {}; rule version {}\n", explanation["packet"].get<std::string>(),
              format_explanation(explanation), explanation["description"].get<std::string>(),
-             explainer.get_rules().get_version());
+             explainer.get_rule_version());
 }
 
 /// Prints as it reads, so that memory does not grow with the file.
@@ -131,9 +131,9 @@ void explain_capture(Explainer& explainer, const std::filesystem::path& path, bo
   size_t chunk_bytes = 0;
   size_t number = 0;
   const auto flush_chunk = [&] {
-    if (print_json && number == 0)
-      fmt::print("{{\"rule_version\": {}, \"packets\": [", explainer.get_rules().get_version());
-    for (nlohmann::json& explanation : explain_packets(explainer, std::exchange(chunk, {}))) {
+    nlohmann::json explanations = explain_packets(explainer, std::exchange(chunk, {}));
+    if (print_json && number == 0) fmt::print("{{\"rule_version\": {}, \"packets\": [", explainer.get_rule_version());
+    for (nlohmann::json& explanation : explanations) {
       explanation["number"] = ++number;
       const std::string verdict = format_explanation(explanation);
       ++summary[verdict];
@@ -155,7 +155,7 @@ void explain_capture(Explainer& explainer, const std::filesystem::path& path, bo
     fmt::print("\n], \"summary\": {}}}\n", nlohmann::json(summary).dump());
     return;
   }
-  fmt::print("\n{} packets under rule version {}\n", number, explainer.get_rules().get_version());
+  fmt::print("\n{} packets under rule version {}\n", number, explainer.get_rule_version());
   for (const auto& [verdict, count] : summary) fmt::print("{:>6}  {}\n", count, verdict);
 }
 

@@ -40,18 +40,22 @@ class LiveExplainer : public Explainer {
       : client_(select_filter(common)), rules_(RulesClient(common).fetch_running_spec()) {}
 
   const rules::RuleSet& get_rules() const override { return rules_; }
+  uint64_t get_rule_version() const override { return rule_version_; }
 
   nlohmann::json explain_frames(std::span<const TimedFrame> frames) override {
     std::vector<std::string> texts;
     for (const TimedFrame& timed : frames) {
       texts.push_back(absl::Base64Escape({reinterpret_cast<const char*>(timed.frame.data()), timed.frame.size()}));
     }
-    return client_.post_json("/v1/filter/explain", {{"frames", texts}}).at("packets");
+    const nlohmann::json reply = client_.post_json("/v1/filter/explain", {{"frames", texts}});
+    rule_version_ = reply.at("rule_version");
+    return reply.at("packets");
   }
 
  private:
   AdminClient client_;
   rules::RuleSet rules_;
+  uint64_t rule_version_ = 0;
 };
 
 class ReplayExplainer : public Explainer {

@@ -22,6 +22,8 @@ class Explainer {
  public:
   virtual ~Explainer() = default;
   virtual const rules::RuleSet& get_rules() const = 0;
+  /// Returns the version that decided the last explain_frames call. A filter may run another one than get_rules().
+  virtual uint64_t get_rule_version() const { return get_rules().get_version(); }
   /// Returns an array with the result of explain_frame for each of at most kExplainedFrameCountMax frames. The result
   /// for an outbound frame has no meaning.
   virtual nlohmann::json explain_frames(std::span<const TimedFrame> frames) = 0;

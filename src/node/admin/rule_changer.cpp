@@ -109,7 +109,8 @@ rules::Impact RuleChanger::analyze_impact(Preview& preview, const ScanStopCondit
 }
 
 void RuleChanger::refuse_hazards(const ChangeRequest& request) {
-  wait_for_current_rules(api_);
+  // The change may replace a pending set that can never be activated.
+  wait_for_current_rules(api_, /*ignores_pending_set=*/true);
   ChangeRequest unconditional = request;
   unconditional.expected_version.reset();  // This node may not run that version yet.
   Preview preview = preview_request(std::move(unconditional));

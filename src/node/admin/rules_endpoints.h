@@ -14,8 +14,9 @@ std::optional<uint64_t> find_integer_parameter(const HttpRequest& request, std::
 /// Throws HttpError 503.
 [[noreturn]] void throw_missing_rules();
 /// Waits until this node runs every change that was active anywhere before the call. Throws HttpError 503 if two
-/// voters do not confirm that in time.
-void wait_for_current_rules(AdminApi& api);
+/// voters do not confirm that in time. Unless `ignores_pending_set`, it also waits for the activation of a pending set
+/// that a filter has run.
+void wait_for_current_rules(AdminApi& api, bool ignores_pending_set = false);
 /// Returns `version`, by default the one that this node runs. Throws HttpError if the node does not have it.
 replication::RuleSet load_rule_version(AdminApi& api, std::optional<uint64_t> version = std::nullopt);
 

@@ -113,7 +113,7 @@ void throw_missing_rules() {
   throw HttpError(kHttpUnavailable, "this node runs no rule set yet; check `seawall status` and try again");
 }
 
-void wait_for_current_rules(AdminApi& api) {
+void wait_for_current_rules(AdminApi& api, bool ignores_pending_set) {
   const Instant start_time = read_clock();
   std::optional<uint64_t> version_min;
   while (true) {
@@ -123,7 +123,7 @@ void wait_for_current_rules(AdminApi& api) {
       const bool is_complete =
           status.health == replication::Health::kReady || (status.is_draining && status.is_current);
       if (!version_min && is_complete && now - status.lag >= start_time) {
-        version_min = std::max(status.active_rule_version, status.site_rule_version);
+        version_min = std::max(status.active_rule_version, ignores_pending_set ? 0 : status.site_rule_version);
       }
     });
     // A restarted filter may run a set that is not active yet.
@@ -133,8 +133,8 @@ void wait_for_current_rules(AdminApi& api) {
       if (version == 0) throw_missing_rules();
       if (version_min && status.site_rule_version > status.active_rule_version) {
         throw HttpError(kHttpUnavailable,
-                        fmt::format("filters run version {}, which too few nodes have stored; check the trackers' "
-                                    "disks. `seawall rules show {}` prints this node's set regardless",
+                        fmt::format("filters run version {}, which too few nodes have stored; check `seawall status` "
+                                    "and the nodes' disks. `seawall rules show {}` prints this node's set regardless",
                                     status.site_rule_version, version));
       }
       throw HttpError(kHttpUnavailable,
