@@ -49,6 +49,14 @@ TEST(FirstPush, FailsWhileNoNodeHasCompiledTheInitialSet) {
   EXPECT_THAT(run_first_push(cluster).message, testing::HasSubstr("the primary has version 1"));
 }
 
+TEST(FirstPush, IsRefusedAtANodeOfWireVersion1InAClusterWithRules) {
+  TestCluster cluster(3, 2);
+  cluster.start_all();
+  cluster.start_node(3).has_wire_version_1 = true;
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.are_all_ready(); }));
+  EXPECT_EQ(run_first_push(cluster).outcome, RequestOutcome::kRefused);
+}
+
 TEST(FirstPush, SucceedsOnceARecoveryHasGivenUpTheLastHolder) {
   TestCluster cluster(3, 2);
   restart_without_rules(cluster, std::nullopt);
