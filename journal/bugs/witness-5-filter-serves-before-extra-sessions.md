@@ -12,6 +12,9 @@ becomes a holder too. While a router has no filter, a filter therefore waits onl
 
 **Cost:** Without a quorum, a returning filter stays out for one pass over each holder's table, and every filter that has
 fetched is a holder. With one holder at `max_sessions` = 30 million, it came into use after 2.6 s.
+A model tester (first) returned 5 warm filters with the same 1.2 million extra sessions (first-2). All were in use after 12, 18 and 34 s,
+against 4.3 to 6.3 s without the fix, on a loaded machine. One filter served alone for 9, 14 and 25 s. The wait should grow with the number of
+filters; more than 5 were not measured.
 
 **Still open:** A filter that is already in use when the holder appears catches up in place, and dropped those sessions beside it for 0.36 s
 at `max_sessions` = 2 million. `ReloadTest.FilterInUseFetchesExtraSessionsOrWithdrawsWithin250Milliseconds` is expected to fail. Withdrawing was
