@@ -12,7 +12,7 @@
 
 **Cause:** A session moved only if some earlier rule set showed a change of its service, so each lost set was taken for no change.
 
-**Fix:** A lost set counts as a change of every service: the scans then move each session whose timeout is not longer than its service's.
+**Fix:** A lost set counts as a change of every service: the scans then move each session whose timeout is shorter than its service's.
 That applies after an eviction, a full queue of activations, and a history that has a gap or does not reach the marker's version. The
 replication thread also queues each activation, and the voter reads that queue during its scans, so losses are rare.
 

@@ -53,7 +53,7 @@ void TimeoutClassUpdater::update_sessions() {
         start_time >= change_time_ + kScanInterval && api_.get_context().get_health(start_time) == Health::kReady;
     const Tick start_tick = api_.get_context().get_table().get_clock().tick;
     const bool can_only_refresh = is_primary_outdated();
-    scan_version_ = version;
+    if (!can_only_refresh) scan_version_ = version;
     const ScanResult result = scan_table(can_only_refresh);
     if (result == ScanResult::kInterrupted) return;
     if (result == ScanResult::kMovedSessions && !wait_for_decisions(start_time)) return;

@@ -57,7 +57,7 @@ class TimeoutClassUpdater {
   bool has_new_change_ = false;
   /// An earlier set below this version shortens no timeout.
   uint64_t shortening_version_min_ = 0;
-  /// The version of `rules_` when the last scan began.
+  /// The version of `rules_` when the last scan that could move sessions began.
   uint64_t scan_version_ = 0;
   /// When poll_replica last found the table current.
   Instant current_time_ = Instant::min();

@@ -5,6 +5,13 @@
 #include <algorithm>
 
 namespace seawall::rules {
+namespace {
+
+bool is_server_removed(const RuleSet& old_rules, const RuleSet& new_rules, const Address& address) {
+  return find_servers(new_rules.get_spec(), address).empty() && !find_servers(old_rules.get_spec(), address).empty();
+}
+
+}  // namespace
 
 bool may_change_timeout_classes(const RuleSet& old_rules, const RuleSet& new_rules) {
   const Spec& old_spec = old_rules.get_spec();
@@ -33,11 +40,17 @@ std::optional<TimeoutClass> find_new_timeout_class(const RuleSet* old_rules, con
   if (new_class == session.value.timeout_class) return std::nullopt;
   const CompiledService* old_service = old_rules != nullptr ? old_rules->find_service(session.key).service : nullptr;
   if (old_service != nullptr && old_service->timeout_class == service->timeout_class) return std::nullopt;
-  // An imported session may have a longer class than its service on purpose. No operator chose a closed port's class.
-  const bool may_shorten = service->is_open && old_service != nullptr &&
-                           static_cast<uint8_t>(old_service->timeout_class) == session.value.timeout_class;
   const Timeouts& timeouts = new_rules.get_spec().timeouts;
-  if (!may_shorten && timeouts[new_class] < timeouts[session.value.timeout_class]) return std::nullopt;
+  const auto old_timeout = timeouts[session.value.timeout_class];
+  if (timeouts[new_class] > old_timeout) return service->timeout_class;
+  if (old_rules == nullptr) return std::nullopt;
+  if (timeouts[new_class] == old_timeout) return service->timeout_class;
+  // An imported session may have a longer class than its service on purpose. No operator chose the class that remains
+  // for the sessions of a closed port or a removed server.
+  const bool may_shorten = service->is_open && old_service != nullptr &&
+                           static_cast<uint8_t>(old_service->timeout_class) == session.value.timeout_class &&
+                           !is_server_removed(*old_rules, new_rules, session.key.server);
+  if (!may_shorten) return std::nullopt;
   return service->timeout_class;
 }
 

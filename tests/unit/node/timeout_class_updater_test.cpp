@@ -180,6 +180,46 @@ TEST_F(TimeoutClassUpdaterTest, KeepsTheClassOfAnImportThatFollowsTheFirstScan) 
   EXPECT_EQ(complete_scan(), TimeoutClass::kTcp);
 }
 
+TEST_F(TimeoutClassUpdaterTest, KeepsADeferredMoveThroughLaterClassChanges) {
+  activate_service_class("short");
+  for (int index = 0; index < 5; ++index) {
+    activate_without_update("short", index % 2 == 0 ? "long" : "tcp");
+    ASSERT_EQ(complete_scan(), TimeoutClass::kTcp);
+  }
+  set_primary_outdated(false);
+  EXPECT_TRUE(update_until([this] { return get_session_class() == TimeoutClass::kShort; }));
+}
+
+TEST_F(TimeoutClassUpdaterTest, KeepsTheClassOfARemovedServerWhosePortStaysOpen) {
+  set_primary_outdated(false);
+  const std::string prefix = "protected = [{prefix = '192.0.2.0/24', services = 'tcp/22'}]\n";
+  activate_rules(prefix + "server = [{address = '192.0.2.1', services = 'tcp/22@long'}]");
+  ASSERT_EQ(complete_scan(), TimeoutClass::kLong);
+  activate_rules(prefix);
+  EXPECT_EQ(complete_scan(), TimeoutClass::kLong);
+}
+
+TEST_F(TimeoutClassUpdaterTest, KeepsAnImportedClassOfEqualTimeoutAfterAnEviction) {
+  set_primary_outdated(false);
+  activate_without_update("custom1");
+  ASSERT_EQ(complete_scan(), TimeoutClass::kCustom1);
+  for (int index = 0; index < 8; ++index) {
+    activate_without_update("custom1", index % 2 == 0 ? "long" : "tcp");
+    complete_scan();
+  }
+  set_session_class(TimeoutClass::kCustom2);
+  activate_without_update("custom1", "long");
+  EXPECT_EQ(complete_scan(), TimeoutClass::kCustom2);
+}
+
+// A known issue of the README: an evicted rule set counts as a change of every service.
+TEST_F(TimeoutClassUpdaterTest, KeepsAShorterImportedClassAfterAnEviction) {
+  set_primary_outdated(false);
+  set_session_class(TimeoutClass::kShort);
+  for (int index = 0; index < 5; ++index) activate_without_update("tcp", index % 2 == 0 ? "long" : "tcp");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(complete_scan(), TimeoutClass::kShort), "complete_scan");
+}
+
 // A known issue of the README: a session does not record when it was imported.
 TEST_F(TimeoutClassUpdaterTest, KeepsTheClassOfAnImportThatPrecedesTheFirstScan) {
   set_primary_outdated(false);

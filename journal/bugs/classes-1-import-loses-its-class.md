@@ -1,0 +1,20 @@
+# An import lost its class when a voter lacked an earlier rule set (open for a shorter class)
+
+**Found by:** a model tester (classes), in the fix of [witness-2](witness-2-lost-rule-set-leaves-a-short-class.md).
+
+**Symptom:** Sessions were imported with a timeout of 6 s or 60 s, and their service had another class of 60 s. Five quick edits gave another
+server a class, or one voter restarted beside frequent edits. The imports took their service's class, and later followed it to 2 s:
+50 of 50 were dropped at 4.5 s idle. Under a primary of release 0.1.0 they did not expire until its upgrade.
+
+**Cause:** A lost rule set counts as a change of every service, and only its different class protects an import from later moves.
+
+**Fix:** A lost set moves a session only to a strictly longer timeout, so an import with an equal timeout keeps its class.
+
+**Cost:** If only a lost set shows a change between two classes of equal timeout, sessions stay in the former class and follow its timeout.
+
+**Still open:** An import with a shorter timeout than its service still moves. Its entry is the same as that of a session which missed a move
+to a longer class, and leaving both alone brings back witness-2, which expires sessions early without a further change. Two other fixes
+were considered, but not tried for lack of time. Recording the addresses that an evicted set changed adds a pass over all servers to each edit,
+and does not cover a restart, because the history omits frequent edits. Marking imports changes the table's format and the protocol.
+
+**Test:** `KeepsAnImportedClassOfEqualTimeoutAfterAnEviction`. `KeepsAShorterImportedClassAfterAnEviction` is expected to fail.
