@@ -110,4 +110,4 @@ within 30 ms.
 | `rules check`, `rules diff`, `rules import`; `rules push`; dry runs | 1.2 to 1.4; 2.5; 1.7 to 2.8 |
 | `capture`; `coverage`; `upgrade` | 5; 13; 14 |
 
-[Sessions](sessions.md#time-at-full-size) has the times of the `sessions` commands.
+[Sessions](../docs/sessions.md#time-at-full-size) has the times of the `sessions` commands.

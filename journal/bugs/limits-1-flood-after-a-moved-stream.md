@@ -25,7 +25,7 @@ Letting a single sample count as growth made steady streams of fragments lose pa
 of the stream each. The likely cause, not confirmed: above a limit of 1,000 per second fragments are sampled, and noisy samples at both filters add up to a flood.
 Weak sessions under a limit lowered to 5,000 packets per second also lose the same with and without it: at 8 filters in 12 to 29 of 160 moves.
 At that limit, 16 flooding sessions at 16 filters passed 2.4 to 2.6 times the limit in their first second, and 2.4 to 4.2 before the fix. The likely cause,
-not confirmed, is the documented delay of a session's cap: a tenth of a second of its rate, and 64 packets.
+not confirmed, is the documented delay of a session's cap: a tenth of a second of its rate, and 64 packets. A second simulation, with 1,400-byte packets, measured at most 1.4 times the limit, so this is a lead.
 
 Real processes may lose more than the simulation shows. With 8 filters, a limit of 5,000 and streams at 85%, one run of a drain, five moves and an upgrade lost 2,414 weak
 packets and 1,633 fragments with this fix, and one run without it 86 and 33. Other runs were on an overloaded machine. With 3 filters nothing was lost.
