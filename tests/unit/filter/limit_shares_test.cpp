@@ -172,6 +172,15 @@ TEST_P(KnownLimitShareIssues, StreamNearItsLimitMovesWithoutALoss) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 0), "drop_count");
 }
 
+TEST_P(KnownLimitShareIssues, SteadyStreamsBelowALowLimitLoseNothing) {
+  packets_per_second_max = 5000;
+  for (Node& node : nodes) node.test.push_rules("[limits.default]\nweak_packets_per_second = 5000");
+  std::vector<double> rates(nodes.size(), 0.56 / static_cast<double>(nodes.size()));
+  rates[0] += 0.28;
+  const int drop_count = count_drops(rates, 60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 0), "drop_count");
+}
+
 INSTANTIATE_TEST_SUITE_P(Sites, KnownLimitShareIssues, testing::Values(std::tuple(16, false)));
 
 }  // namespace
