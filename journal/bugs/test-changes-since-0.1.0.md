@@ -157,5 +157,7 @@ A model reviewer who had not written it read that commit's change to an existing
 |---|---|---|
 | `PushMerge.RepeatsUndoesAndRestoresAnyPushBesideRenames` | Three more rollbacks after each applied push, each compared with the version that it restores | **Stricter.** No line was changed or removed. The addition follows the former assertions, changes only copies of the editor, and draws no number from the test's generator, so the 60 seeds give the same 30 steps. |
 
+## Other commits
+
 Model testers who had written none of them read the remaining changes to existing tests, in 04af509, 1000325, 5bdd817 and 7d856cb. They add arguments to fixtures,
 split a fixture's function and remove marks of expected failure. All are **as strict** as before.
