@@ -1,4 +1,4 @@
-# An import lost its class when a voter lacked an earlier rule set (open for a shorter class)
+# An import lost its class when a voter lacked an earlier rule set (open)
 
 **Found by:** a model tester (classes), in the fix of [witness-2](witness-2-lost-rule-set-leaves-a-short-class.md).
 
@@ -8,13 +8,12 @@ server a class, or one voter restarted beside frequent edits. The imports took t
 
 **Cause:** A lost rule set counts as a change of every service, and only its different class protects an import from later moves.
 
-**Fix:** A lost set moves a session only to a strictly longer timeout, so an import with an equal timeout keeps its class.
+**Fix:** None. f2f048e let a lost set move a session only to a strictly longer timeout. That spared imports with an equal timeout, but
+[expired ordinary sessions early](removals-1-lost-move-between-equal-classes.md), so it was undone.
 
-**Cost:** If only a lost set shows a change between two classes of equal timeout, sessions stay in the former class and follow its timeout.
-
-**Still open:** An import with a shorter timeout than its service still moves. Its entry is the same as that of a session which missed a move
+**Still open:** An import whose timeout is at most its service's still moves. Its entry is the same as that of a session which missed a move
 to a longer class, and leaving both alone brings back witness-2, which expires sessions early without a further change. Two other fixes
 were considered, but not tried for lack of time. Recording the addresses that an evicted set changed adds a pass over all servers to each edit,
 and does not cover a restart, because the history omits frequent edits. Marking imports changes the table's format and the protocol.
 
-**Test:** `KeepsAnImportedClassOfEqualTimeoutAfterAnEviction`. `KeepsAShorterImportedClassAfterAnEviction` is expected to fail.
+**Test:** `KeepsAnImportedClassOfEqualTimeoutAfterAnEviction` and `KeepsAShorterImportedClassAfterAnEviction` are expected to fail.

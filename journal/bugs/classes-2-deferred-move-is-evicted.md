@@ -9,6 +9,7 @@ upgrade, 50 of 50 sessions kept the longer class.
 
 **Fix:** Only a scan that can move sessions counts.
 
-**Cost:** None. As [before](witness-3-late-scan-shortens-an-import.md), a session keeps the longer class if only an evicted set shows its move.
+**Cost:** A model tester (removals) showed that a second deferred move is now lost instead, if three more class changes follow it.
+As [before](witness-3-late-scan-shortens-an-import.md), a session keeps the longer class if only an evicted set shows its move.
 
 **Test:** `KeepsADeferredMoveThroughLaterClassChanges`.

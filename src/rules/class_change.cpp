@@ -41,10 +41,8 @@ std::optional<TimeoutClass> find_new_timeout_class(const RuleSet* old_rules, con
   const CompiledService* old_service = old_rules != nullptr ? old_rules->find_service(session.key).service : nullptr;
   if (old_service != nullptr && old_service->timeout_class == service->timeout_class) return std::nullopt;
   const Timeouts& timeouts = new_rules.get_spec().timeouts;
-  const auto old_timeout = timeouts[session.value.timeout_class];
-  if (timeouts[new_class] > old_timeout) return service->timeout_class;
+  if (timeouts[new_class] >= timeouts[session.value.timeout_class]) return service->timeout_class;
   if (old_rules == nullptr) return std::nullopt;
-  if (timeouts[new_class] == old_timeout) return service->timeout_class;
   // An imported session may have a longer class than its service on purpose. No operator chose the class that remains
   // for the sessions of a closed port or a removed server.
   const bool may_shorten = service->is_open && old_service != nullptr &&

@@ -199,6 +199,17 @@ TEST_F(TimeoutClassUpdaterTest, KeepsTheClassOfARemovedServerWhosePortStaysOpen)
   EXPECT_EQ(complete_scan(), TimeoutClass::kLong);
 }
 
+TEST_F(TimeoutClassUpdaterTest, MovesASessionToAClassOfEqualTimeoutAfterAnEviction) {
+  set_primary_outdated(false);
+  activate_without_update("custom1");
+  ASSERT_EQ(complete_scan(), TimeoutClass::kCustom1);
+  activate_without_update("custom2");
+  set_session_class(TimeoutClass::kCustom2);
+  for (int index = 0; index < 8; ++index) activate_without_update("custom1", index % 2 == 0 ? "long" : "tcp");
+  EXPECT_EQ(complete_scan(), TimeoutClass::kCustom1);
+}
+
+// A known issue of the README: such an import looks like a session that missed a move.
 TEST_F(TimeoutClassUpdaterTest, KeepsAnImportedClassOfEqualTimeoutAfterAnEviction) {
   set_primary_outdated(false);
   activate_without_update("custom1");
@@ -209,7 +220,7 @@ TEST_F(TimeoutClassUpdaterTest, KeepsAnImportedClassOfEqualTimeoutAfterAnEvictio
   }
   set_session_class(TimeoutClass::kCustom2);
   activate_without_update("custom1", "long");
-  EXPECT_EQ(complete_scan(), TimeoutClass::kCustom2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(complete_scan(), TimeoutClass::kCustom2), "complete_scan");
 }
 
 // A known issue of the README: an evicted rule set counts as a change of every service.
