@@ -1,0 +1,15 @@
+# flaps-3: a new copy does not always remove the servers that an outdated one lacked
+
+Found by a model tester (flaps).
+
+## How it showed
+
+After a push of an outdated copy without `incomplete`, or a rollback to a version of 0.1.0, a new copy did not remove the kept server, contrary to the note (2 of 2 runs each). `--servers replace` does.
+
+## Cause
+
+The outdated copy marks the server permanently. The rollback restores `was_copy_pushed` to false, so the new copy counts as the first and marks it.
+
+## Fix and test
+
+Open. No fix was tried and no test was written, for lack of time. The cause is from reading the code.
