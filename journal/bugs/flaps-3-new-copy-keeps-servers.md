@@ -12,4 +12,6 @@ The outdated copy marks the server permanently. The rollback restores `was_copy_
 
 ## Fix and test
 
-Open. No fix was tried and no test was written, for lack of time. The cause is from reading the code.
+Open. No fix was tried, for lack of time. The cause is from reading the code.
+
+Expected to fail: `EditRecordTest.NewCopyRemovesAServerThatACopyWithKnownOriginsKept`, `EditRecordTest.NewCopyRemovesAServerThatARollbackKept`.

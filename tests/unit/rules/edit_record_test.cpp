@@ -200,6 +200,21 @@ TEST_F(EditRecordTest, NewCopyRemovesAServerThatAnOutdatedCopyKept) {
   EXPECT_THAT(get_servers(), ElementsAre(alice, bob));
 }
 
+TEST_F(EditRecordTest, NewCopyRemovesAServerThatACopyWithKnownOriginsKept) {
+  editor = RuleEditor(make_spec(4, {alice, bob}), {});
+  ASSERT_EQ(apply_operation(Push{.encoded_spec = encode(make_spec(5, {alice})), .unrecorded_version = 2}).error, "");
+  ASSERT_EQ(push_copy({alice}), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_servers(), ElementsAre(alice)), "which has 2 elements");
+}
+
+TEST_F(EditRecordTest, NewCopyRemovesAServerThatARollbackKept) {
+  editor = RuleEditor(make_spec(3, {alice}), {});
+  ASSERT_EQ(push_copy({alice, bob}), "");
+  ASSERT_EQ(apply_operation(Push{.encoded_spec = encode(make_spec(1, {})), .is_rollback = true}).error, "");
+  ASSERT_EQ(push_copy({alice}), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_servers(), ElementsAre(alice)), "which has 2 elements");
+}
+
 TEST_F(EditRecordTest, UndoneRollbackToAnUnrecordedVersionMarksNoServer) {
   editor = RuleEditor(make_spec(3, {alice}), {});
   ASSERT_EQ(push_copy({alice, bob}), "");
