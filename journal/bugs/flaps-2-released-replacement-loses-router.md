@@ -12,4 +12,6 @@ One of two filters was drained, and the other, on 0.1.0, lost BFD. The router ha
 
 ## Fix and test
 
-Open. No fix was tried and no test was written, for lack of time. The cause is from reading the code.
+Open. No fix was tried, for lack of time. The cause is from reading the code.
+
+Expected to fail: `ReplacementMonitorTest.ReturnsWhenAReplacementWithWireVersion1LosesOneRouter`.

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/replication/test_cluster.h"
@@ -52,6 +53,13 @@ class ReplacementMonitorTest : public testing::Test {
 TEST_F(ReplacementMonitorTest, ReturnsWhenTheReplacementLosesOneRouter) {
   set_sessions({kReplacement}, 0b01);
   EXPECT_TRUE(wait_for_return(500ms));
+}
+
+TEST_F(ReplacementMonitorTest, ReturnsWhenAReplacementWithWireVersion1LosesOneRouter) {
+  cluster.get_node(kReplacement).has_wire_version_1 = true;
+  ASSERT_FALSE(wait_for_return(1s));
+  set_sessions({kReplacement}, 0b01);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_for_return(1s)), "wait_for_return");
 }
 
 TEST_F(ReplacementMonitorTest, ReportsAMissingReplacementBeforeItCountsAsFailed) {
