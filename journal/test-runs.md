@@ -240,3 +240,12 @@ independent check ran.
 | aa9ee54 | `test_link_faults.py`, `test_timeout_classes.py`, `test_node_lifecycle.py`, `test_tcp_challenge.py` | 42 passed, 5 expected failures | The same |
 | 7641575 | `node_test`, `test_drain_faults.py` | 48 and 3 passed | The same |
 | 7641575 | 14 files of system tests: lifecycle, timeout classes, companions, rule changes, durability, restarts, cluster changes, upgrades and sessions | 130 passed, 2 expected failures | 84 passed, 2 expected failures; stopped in `test_cluster_changes.py`, before upgrades and sessions |
+
+## The whole suite on a saturated machine
+
+On 44d955f, at a load average of 75 to 85 on 32 cores, lint and CTest passed, and 10 system tests failed.
+
+| Failures | Cause |
+|---|---|
+| `p4-challenge-admits-client` in the scripted episodes | A regression of the budgets' slow start, which 26abc1f reverted. `no_quorum`, `survivors` and `cut_filters` then passed 3 of 3 runs each. |
+| A loop that was 1.9 s late, invalid lab runs, slow pushes, missing replies to a server's own flows, a Teeworlds timeout, a flood below its rate | Probably a lack of CPU time; none was traced further. All passed unchanged in the full run of 5d781e5 on the idle machine. |
