@@ -25,5 +25,10 @@ probed, and the mirror is not.
 `NextHopSelector.KeepsANextHopWithoutASessionWhileOnlyItForwards`. `test_stopping_bird_on_the_next_hop_moves_the_traffic_to_an_equal_router`
 checks the remedy for router-4.
 
-**Still open:** The sites under Cost lose their diverted traffic as before if only `next_hop` reaches the servers.
-`test_a_next_hop_without_bird_keeps_the_traffic_if_no_probe_returns` shows the case of `rp_filter`, and is marked as expected to fail.
+**Second fix,** for the sites under Cost: A filter leaves a `next_hop` that returns probes only for a router that is
+[verified](router-4-next-hop-cannot-forward.md) or has a better rank. A probe with another router's address as its source passes the filter's
+`rp_filter`, and needs no prefix. This costs up to 100 more packets/s, and with routers that are not verified the remedy for router-4 also needs `filters`
+set down. Test: `test_a_next_hop_without_bird_keeps_the_traffic_beside_a_router_with_only_a_default_route`.
+
+**Still open:** If a firewall drops every probe, a filter cannot tell a stopped BIRD from a dead router.
+`test_a_next_hop_without_bird_keeps_the_traffic_if_no_probe_returns` now shows that case instead of `rp_filter`, and is marked as expected to fail.

@@ -15,3 +15,5 @@ cases lose 0 of 10,705 packets, and 109 in the 60 ms of BFD.
 the next matching route. A default route looped them until [routes-1](routes-1-loop-without-carrier.md).
 
 **Test:** `test_a_probe_returns_only_while_the_server_link_has_carrier` in `tests/interop/test_router_faults.py`.
+
+**Replaced:** [loops-2](loops-2-loop-over-another-interface.md) has the present fix.

@@ -18,3 +18,5 @@ that is routed there on purpose, and leaves the loop on the nodes' link.
 carrier, is not used, as in release 0.1.0. A servers' link that is set down has no route, so a default route can still loop its packets, as in 0.1.0.
 
 **Test:** `test_a_server_link_without_carrier_causes_no_routing_loop` in `tests/interop/test_router_faults.py`.
+
+**Replaced:** [loops-2](loops-2-loop-over-another-interface.md) has the present fix.

@@ -13,3 +13,5 @@ was lost. A regression of [probes-3](probes-3-server-link-without-carrier.md).
 [routes-3](routes-3-gaps-in-the-router-faults.md). A table that is searched only after the main table still returns no probe.
 
 **Test:** `test_a_probe_returns_if_the_server_route_is_in_another_table` in `tests/interop/test_router_faults.py`.
+
+**Replaced:** [loops-2](loops-2-loop-over-another-interface.md) has the present fix.

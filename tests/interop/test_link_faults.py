@@ -10,7 +10,7 @@ import pytest
 from linked_cluster import open_socket
 from local_cluster import wait_until
 from namespace import Namespace
-from routed_site import ROUTER_FILES, TUNNEL_ADDRESSES, UDP_SERVER, RoutedSite
+from routed_site import IPV6_SERVER, ROUTER_FILES, TUNNEL_ADDRESSES, UDP_SERVER, RoutedSite
 
 OTHER_NODES = {"filter": {"192.0.2.22", "192.0.2.23"}, "tracker": {"192.0.2.12", "192.0.2.13"}}
 
@@ -35,11 +35,17 @@ def test_a_node_is_withdrawn_while_its_mtu_is_below_that_of_the_others(site: Rou
 
 
 def deploy_two_routers(
-    site: RoutedSite, *init_arguments: str, uses_next_hop_servers: bool = False, second_router_script: str = ""
+    site: RoutedSite,
+    *init_arguments: str,
+    uses_next_hop_servers: bool = False,
+    second_router_script: str = "",
+    server_address: str = UDP_SERVER,
+    verifies_probes: bool = True,
 ) -> Callable[[], bool]:
     """Returns a function that sends a packet by the router that is not `next_hop`, and tells whether it arrives.
 
     Each router has its own servers. The receiver is behind the sending router, unless `uses_next_hop_servers`.
+    Without `verifies_probes`, both routers forward probes unchanged, as with the files of release 0.1.0.
     """
     site.deploy_seawall("enforce", "--router=192.0.2.2", *init_arguments)
     directory = site.directory / "second-router"
@@ -54,11 +60,15 @@ def deploy_two_routers(
     second.router.run_script(second_router_script)
     for verb in ("create", "divert"):
         second.router.run_command("bash", directory / "tunnels", verb)
+    if not verifies_probes:
+        for router in (site.router, second.router):
+            router.run_script("nft flush chain inet seawall probe")
     second.router.start_process("bird", "nice", "-n", -15, "bird", "-f", "-c", "bird.conf", "-s", "bird.socket")
     second.wait_until_routed()
     servers = site.servers if uses_next_hop_servers else second.servers
-    client, server = (open_socket(host, socket.AF_INET, socket.SOCK_DGRAM) for host in (second.internet, servers))
-    server.bind((UDP_SERVER, 7001))
+    family = socket.AF_INET6 if ":" in server_address else socket.AF_INET
+    client, server = (open_socket(host, family, socket.SOCK_DGRAM) for host in (second.internet, servers))
+    server.bind((server_address, 7001))
 
     def is_delivered() -> bool:
         while select.select([server], [], [], 0)[0]:
@@ -126,18 +136,46 @@ def test_probes_to_a_dead_router_block_none_to_the_next_hop(site: RoutedSite) ->
     wait_until(is_delivered)
 
 
+def assert_delivery_continues(is_delivered: Callable[[], bool]) -> None:
+    for _ in range(20):  # Spans the timeout of the last probe that returned.
+        time.sleep(0.05)
+        wait_until(is_delivered, timeout_seconds=2)
+
+
+@pytest.mark.parametrize("verifies_probes", [True, False], ids=["verified", "unverified"])
+@pytest.mark.parametrize(
+    "host_command",
+    ["sysctl -q net.ipv4.conf.all.rp_filter=2", "ip route add default via 192.0.2.1"],
+    ids=["no_route_to_the_prefix", "default"],
+)
+def test_a_next_hop_without_bird_keeps_the_traffic_beside_a_router_with_only_a_default_route(
+    site: RoutedSite, host_command: str, verifies_probes: bool
+) -> None:
+    is_delivered = deploy_two_routers(
+        site,
+        uses_next_hop_servers=True,
+        second_router_script="ip link set servers down; ip route add default via 203.0.113.7",
+        verifies_probes=verifies_probes,
+    )
+    for host in site.hosts.values():
+        host.run_script(host_command)
+    wait_until(is_delivered)
+    stop_next_hop_bird(site)
+    assert_delivery_continues(is_delivered)
+
+
 def test_a_next_hop_without_bird_keeps_the_traffic_if_no_probe_returns(
     site: RoutedSite, request: pytest.FixtureRequest
 ) -> None:
     is_delivered = deploy_two_routers(site, uses_next_hop_servers=True, second_router_script="ip link set servers down")
-    for host in site.hosts.values():  # The nodes have no route to the source of the probes.
-        host.run_script("sysctl -q net.ipv4.conf.all.rp_filter=2")
+    for host in site.hosts.values():
+        host.run_script(
+            "nft 'table ip firewall { chain input { type filter hook input priority 0; udp length 16 drop; }; }'"
+        )
     wait_until(is_delivered)
     stop_next_hop_bird(site)
     request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=False, reason="without probes, BFD decides"))
-    for _ in range(20):  # Spans the timeout of the last probe that returned.
-        time.sleep(0.05)
-        wait_until(is_delivered, timeout_seconds=2)
+    assert_delivery_continues(is_delivered)
 
 
 @pytest.mark.parametrize("fault_command", ["", "ip link set filters down", "ip link set servers down"])
@@ -177,12 +215,38 @@ def test_filters_that_cannot_send_to_any_router_return_with_the_next_hop_router(
     site.wait_until_routed()
 
 
+@pytest.mark.parametrize(
+    "fault_command",
+    ["ip link set filters down", "ip link set servers down", "ip route del 198.51.100.0/24"],
+    ids=["tunnel", "link", "route"],
+)
 def test_the_other_router_keeps_its_traffic_when_the_next_hop_router_cannot_forward(
+    site: RoutedSite, fault_command: str
+) -> None:
+    is_delivered = deploy_two_routers(site)
+    site.router.run_script(fault_command)
+    wait_until(is_delivered, timeout_seconds=2)
+
+
+@pytest.mark.parametrize("server_address", [UDP_SERVER, IPV6_SERVER])
+def test_the_other_router_keeps_its_traffic_while_the_next_hop_router_has_no_carrier(
+    site: RoutedSite, server_address: str
+) -> None:
+    is_delivered = deploy_two_routers(site, server_address=server_address)
+    site.servers.run_script("ip link set eth0 down")
+    wait_until(is_delivered)
+    site.servers.run_script("ip link set eth0 up")
+    wait_until(lambda: not any(is_delivered() for _ in range(3)))  # The servers of `next_hop` get the packets again.
+
+
+def test_filters_that_restart_leave_a_next_hop_router_that_cannot_forward(
     site: RoutedSite, request: pytest.FixtureRequest
 ) -> None:
     is_delivered = deploy_two_routers(site)
-    site.router.run_script("ip link set filters down")
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="BFD does not test forwarding"))
+    site.router.run_script("ip link set servers down")
+    wait_until(is_delivered)
+    site.upgrade_nodes()
+    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="they never verified next_hop"))
     wait_until(is_delivered, timeout_seconds=2)
 
 

@@ -9,7 +9,15 @@ from filter_router import build_udp
 from linked_cluster import open_socket
 from local_cluster import PROTECTED_PREFIXES, wait_until
 from namespace import Namespace
-from routed_site import CLIENT_ADDRESSES, IPV6_SERVER, ROUTER_FILES, TUNNEL_ADDRESSES, UDP_SERVER, RoutedSite
+from routed_site import (
+    CLIENT_ADDRESSES,
+    IPV6_SERVER,
+    ROUTER_FILES,
+    TCP_SERVER,
+    TUNNEL_ADDRESSES,
+    UDP_SERVER,
+    RoutedSite,
+)
 from test_router_access import (
     NODE_ADDRESS,
     bind_socket,
@@ -82,26 +90,64 @@ def test_a_backup_route_over_the_node_link_carries_port_4789(site: RoutedSite, r
 
 
 def remove_server_carrier(site: RoutedSite) -> None:
+    """Returns when the kernel has marked the routes of the servers' link, and of any device on top of it."""
     site.servers.run_script("ip link set eth0 down")
-    wait_until(lambda: "linkdown" in site.router.run_command("ip", "route", "show", "dev", "servers"))
+
+    def are_routes_marked() -> bool:
+        routes = site.router.run_command("ip", "-4", "route", "show", "table", "all", "type", "broadcast").splitlines()
+        return all("linkdown" in route for route in routes if "dev server" in route)
+
+    wait_until(are_routes_marked)
 
 
-@pytest.mark.parametrize(("link", "expected_count"), [("uplink", 0), ("node_link", 1)])
-def test_a_server_link_without_carrier_causes_no_routing_loop(site: RoutedSite, link: str, expected_count: int) -> None:
-    """The gateway routes the servers' prefix back. As a backup on the nodes' link, it gets the packet once."""
-    node = create_node(site)
-    gateway, address = (site.internet, CLIENT_ADDRESSES[0]) if link == "uplink" else (node, NODE_ADDRESS)
+@pytest.mark.parametrize("route", ["default", "198.51.0.0/16"])
+@pytest.mark.parametrize("link", ["uplink", "node_link", "second_uplink"])
+def test_a_server_link_without_carrier_causes_no_routing_loop(site: RoutedSite, link: str, route: str) -> None:
+    """The gateway routes the servers' prefix back."""
+    node, upstream = create_node(site), Namespace(site.directory, site.cleanup)
+    site.router.connect_peer("second_uplink", upstream, ["100.64.0.2/24"])
+    upstream.run_script("ip route add default via 100.64.0.1")
+    gateway, address = {
+        "uplink": (site.internet, CLIENT_ADDRESSES[0]),
+        "node_link": (node, NODE_ADDRESS),
+        "second_uplink": (upstream, "100.64.0.2"),
+    }[link]
     gateway.run_script("sysctl -q net.ipv4.ip_forward=1")
-    site.router.run_script(f"ip route add default via {address}")
+    site.router.run_script(f"ip address add 100.64.0.1/24 dev second_uplink; ip route add {route} via {address}")
     send_output, server = open_filter_output(node), bind_socket(site.servers, UDP_SERVER)
     capture = open_socket(gateway, socket.AF_PACKET, socket.SOCK_DGRAM)
     capture.bind(("eth0", 0x0800))
     remove_server_carrier(site)
     send_output("203.0.113.99", server, b"filtered")
-    packet_count = 0
-    while select.select([capture], [], [], 5 if packet_count < expected_count else 0.2)[0]:
-        packet_count += capture.recv(2000)[28:] == b"filtered"
-    assert packet_count == expected_count
+    while select.select([capture], [], [], 0.2)[0]:
+        assert capture.recv(2000)[28:] != b"filtered"
+
+
+@pytest.mark.parametrize(
+    "route_command",
+    [
+        "ip rule add priority 2000 iif filters lookup 50",
+        "ip rule add priority 2000 ipproto 17 dport 7001 lookup 50",
+        f"ip route add {UDP_SERVER} nexthop via {TCP_SERVER} dev servers nexthop via {CLIENT_ADDRESSES[0]} dev uplink",
+    ],
+    ids=["iif", "dport", "ecmp"],
+)
+def test_filter_output_follows_a_server_route_over_the_uplink(site: RoutedSite, route_command: str) -> None:
+    send_output = open_filter_output(create_node(site))
+    site.internet.run_script(f"ip address add {UDP_SERVER} dev lo")
+    site.router.run_script(f"ip route add {UDP_SERVER} via {CLIENT_ADDRESSES[0]} table 50; {route_command}")
+    servers = [bind_socket(host, UDP_SERVER, 7001) for host in (site.servers, site.internet)]
+    for index in range(100, 150):  # Each source selects a path of the ECMP route.
+        send_output(f"203.0.113.{index}", servers[0], b"filtered")
+        (receiver,) = select.select(servers, [], [], 5)[0]
+        assert receiver.recv(100) == b"filtered"
+
+
+def test_a_rule_without_a_priority_between_create_and_divert_bypasses_no_filter(site: RoutedSite) -> None:
+    site.router.run_command(ROUTER_FILES / "tunnels", "create")
+    site.router.run_script("for family in -4 -6; do ip $family rule add iif uplink lookup main; done")
+    site.router.run_command(ROUTER_FILES / "tunnels", "divert")
+    assert list_diverted_servers(site) == [UDP_SERVER, IPV6_SERVER]
 
 
 def test_a_probe_returns_if_the_server_route_is_in_another_table(site: RoutedSite) -> None:
@@ -112,8 +158,7 @@ def test_a_probe_returns_if_the_server_route_is_in_another_table(site: RoutedSit
     send_output, receiver = open_filter_output(node), bind_socket(node, NODE_ADDRESS)
     send_output("198.51.100.170", receiver, bytes(8))
     assert receiver.recv(100) == bytes(8)
-    site.servers.run_script("ip link set eth0 down")
-    wait_until(lambda: "linkdown" in site.router.run_command("ip", "route", "show", "table", "50"))
+    remove_server_carrier(site)
     send_output("198.51.100.170", receiver, bytes(8))
     send_output(CLIENT_ADDRESSES[0], receiver, b"end")
     assert receive_until(receiver, b"end") == b"end"
@@ -123,44 +168,29 @@ def test_a_repeated_create_keeps_the_reverse_path_rule(site: RoutedSite) -> None
     site.router.run_command(ROUTER_FILES / "tunnels", "create")
     script = """
         ip() {  # Prints the number of reverse path rules for the servers before each command.
-          command ip rule list priority 1 iif servers | wc -l >&3
+          command ip rule list priority 32765 iif servers | wc -l >&3
           command ip "$@"
         }
         source "$0" create 3>&1"""
     assert set(site.router.run_command("bash", "-c", script, ROUTER_FILES / "tunnels").split()) == {"1"}
 
 
-def test_no_probe_returns_without_carrier_beside_a_covering_route(
-    site: RoutedSite, request: pytest.FixtureRequest
-) -> None:
+def test_no_probe_returns_without_carrier_beside_a_covering_route(site: RoutedSite) -> None:
     node = create_node(site)
     site.router.run_script("ip route add 198.51.0.0/16 via 203.0.113.7")
     send_output, receiver = open_filter_output(node), bind_socket(node, NODE_ADDRESS)
     remove_server_carrier(site)
     send_output("198.51.100.170", receiver, bytes(8))
     send_output(CLIENT_ADDRESSES[0], receiver, b"end")
-    payloads = receive_until(receiver, b"end")
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="the covering route has carrier"))
-    assert payloads == b"end"
+    assert receive_until(receiver, b"end") == b"end"
 
 
-def test_ipv6_takes_a_backup_route_without_carrier(site: RoutedSite, request: pytest.FixtureRequest) -> None:
-    create_node(site)
-    site.router.run_script("""
-        ip address add fd00::1/64 dev scrub nodad; ip route add 2001:db8:5ea::/48 via fd00::2 metric 2000""")
-    remove_server_carrier(site)
-    route = site.router.run_command("ip", "route", "get", IPV6_SERVER)
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="IPv6 routes ignore carrier"))
-    assert "dev scrub" in route
-
-
-def test_a_backup_route_needs_no_route_to_the_client(site: RoutedSite, request: pytest.FixtureRequest) -> None:
+def test_a_backup_route_needs_no_route_to_the_client(site: RoutedSite) -> None:
     host = create_node(site)
     host.run_script(f"ip address add {UDP_SERVER} dev lo")
     site.router.run_script(f"ip link set uplink down; ip route add {UDP_SERVER} via {NODE_ADDRESS}")
     server = bind_socket(host, UDP_SERVER)
     open_filter_output(host)(CLIENT_ADDRESSES[0], server, b"filtered")
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="the reverse path check fails"))
     assert select.select([server], [], [], 1)[0]
 
 
