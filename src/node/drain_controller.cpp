@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <nlohmann/json.hpp>
+
 #include "io/clock.h"
+#include "io/http/cluster_status.h"
 
 namespace seawall {
 namespace {
@@ -16,6 +19,8 @@ using replication::RequestResult;
 constexpr std::chrono::milliseconds kStrayPacketInterval{750};
 constexpr std::chrono::milliseconds kOverdueQuietInterval{2000};
 constexpr std::chrono::milliseconds kRouterPollInterval{5};
+constexpr std::chrono::milliseconds kRouterCountInterval{100};
+constexpr std::chrono::milliseconds kRouterCountTimeout{200};
 constexpr std::chrono::milliseconds kClusterStopTimeout{250};
 constexpr std::string_view kFailedReplacementMessage =
     "a router has no other filter left or no node answers, so this filter has returned to service; wait until another "
@@ -36,6 +41,18 @@ replication::RouterSet find_retired_routers(const WorkerContext& context) {
     spdlog::warn("the node could not start again: {}", error.what());
   }
   return retired;
+}
+
+std::optional<size_t> fetch_router_count_max(const WorkerContext& context) {
+  try {
+    ClusterConfig config = load_cluster_config(context.get_directory().get_config_path());
+    std::erase_if(config.nodes, [&](const NodeConfig& node) {
+      return node.role != Role::kFilter || node.id == context.get_node().id;
+    });
+    return find_router_count_max(fetch_cluster_status(config, context.get_secrets(), kRouterCountTimeout).at("nodes"));
+  } catch (const std::exception&) {
+    return std::nullopt;  // find_retired_routers has logged an unreadable cluster file.
+  }
 }
 
 void warn_unless_left(const RequestResult& result) {
@@ -66,6 +83,7 @@ void DrainController::resume_if_needed() {
 
 DrainController::ReplacementCheck DrainController::check_replacements(IsolationAction isolation_action) {
   if (node_.role != Role::kFilter || !withdrawal_time_ || is_forced_) return ReplacementCheck::kPassed;
+  refresh_router_count();
   bool have_failed = false;
   bool are_missing = false;
   bool are_unknown = false;
@@ -82,6 +100,16 @@ DrainController::ReplacementCheck DrainController::check_replacements(IsolationA
   }
   if (isolation_action == IsolationAction::kStandby) update_standby();
   return are_missing ? ReplacementCheck::kMissing : ReplacementCheck::kPassed;
+}
+
+void DrainController::refresh_router_count() {
+  if (read_clock() < next_router_count_time_) return;
+  bool is_needed = false;
+  host_.submit_task([&](Replica& replica, Instant /*now*/) { is_needed = replica.needs_router_count(); }).get();
+  if (const std::optional<size_t> count = is_needed ? fetch_router_count_max(context_) : std::nullopt) {
+    host_.submit_task([&](Replica& replica, Instant now) { replica.record_router_count(*count, now); }).get();
+  }
+  next_router_count_time_ = read_clock() + kRouterCountInterval;
 }
 
 void DrainController::update_standby() {
@@ -109,7 +137,7 @@ void DrainController::prepare_removal() {
   if (is_drained_) warn_unless_left(finish_drain().get());
 }
 
-RequestResult DrainController::stop_node(const std::function<bool()>& is_spare) {
+RequestResult DrainController::stop_node(const SpareCheck& is_spare) {
   const std::scoped_lock lock(mutex_);
   RequestResult result = withdraw_from_routers(/*is_forced=*/false, is_spare);
   if (result.outcome != RequestOutcome::kSucceeded) return result;
@@ -143,7 +171,14 @@ RequestResult DrainController::request_approval(bool is_forced, IsolationAction 
   }
 }
 
-RequestResult DrainController::withdraw_from_routers(bool is_forced, const std::function<bool()>& is_spare) {
+RequestResult DrainController::confirm_without_primary(const SpareCheck& is_spare, IsolationAction isolation_action) {
+  if (is_spare && !is_spare(SpareCheckStage::kConfirmation)) {
+    return {RequestOutcome::kRefused, std::string(kFailedReplacementMessage)};
+  }
+  return request_approval(/*is_forced=*/true, isolation_action);
+}
+
+RequestResult DrainController::withdraw_from_routers(bool is_forced, const SpareCheck& is_spare) {
   if (is_stopped_) return {};
   is_forced_ |= is_forced;
   retired_routers_ = find_retired_routers(context_);
@@ -162,7 +197,8 @@ RequestResult DrainController::withdraw_from_routers(bool is_forced, const std::
   // includes the time of the request, or has had less than that time to do so.
   const bool is_needed_standby =
       is_standby_ && (!was_standby || plane_.count_session_packets() != drained_packet_count_);
-  if (!has_primary && ((was_approved && !is_needed_standby) || (is_spare && is_spare()))) {
+  const bool is_approval_valid = was_approved && !is_needed_standby;
+  if (!has_primary && (is_approval_valid || (is_spare && is_spare(SpareCheckStage::kApproval)))) {
     result = start_drain(/*is_forced=*/true).get();
   }
   if (result.outcome != RequestOutcome::kSucceeded) {
@@ -187,9 +223,12 @@ RequestResult DrainController::withdraw_from_routers(bool is_forced, const std::
     return {RequestOutcome::kRefused, std::string(kFailedReplacementMessage)};
   }
   if (wait_result == RouterWaitResult::kMoved) {
-    // The wait can be shorter than ReplacementMonitor's detection time, so the primary checks the replacements again.
-    RequestResult confirmation =
-        must_be_quiet && has_primary ? request_approval(/*is_forced=*/false, IsolationAction::kResume) : result;
+    // The wait can be shorter than ReplacementMonitor's detection time, so the replacements are checked again.
+    RequestResult confirmation = result;
+    if (must_be_quiet) {
+      confirmation = has_primary ? request_approval(/*is_forced=*/false, IsolationAction::kResume)
+                                 : confirm_without_primary(is_approval_valid ? nullptr : is_spare, isolation_action);
+    }
     if (confirmation.outcome == RequestOutcome::kRefused) {
       return_to_service();
       return confirmation;

@@ -4,6 +4,7 @@
 
 #include "io/bfd/bfd_transport.h"
 #include "node/replica/replica_host.h"
+#include "node/spare_check.h"
 #include "node/workers/packet_plane.h"
 
 namespace seawall {
@@ -12,6 +13,8 @@ namespace seawall {
 /// at a time.
 class DrainController {
  public:
+  using SpareCheck = std::function<bool(SpareCheckStage)>;
+
   /// A router confirms the BFD state before it has changed its routes, so the traffic must also have ended for this
   /// long.
   static constexpr std::chrono::milliseconds kQuietInterval{250};
@@ -47,7 +50,7 @@ class DrainController {
   /// Drains the node and, if that succeeds, stops the workers and leaves the membership. An earlier drain does
   /// not permit the stop if the quorum has since come to need the node, or sessions arrive again.
   /// If no primary answers, `is_spare` decides instead.
-  replication::RequestResult stop_node(const std::function<bool()>& is_spare);
+  replication::RequestResult stop_node(const SpareCheck& is_spare);
   /// The same, but never refused and with short timeouts, because the other nodes may be stopping too.
   void stop_with_cluster();
 
@@ -63,10 +66,14 @@ class DrainController {
 
   /// Ends a filter's unforced withdrawal if its replacements have failed. The waits that hold mutex_ poll it.
   ReplacementCheck check_replacements(IsolationAction isolation_action);
+  /// Reads the other filters' status while the replica needs it; see ReplacementMonitor::needs_router_count.
+  void refresh_router_count();
   /// Waits for start_drain and for missing replacements. It is refused at once if the filter returns to service.
   replication::RequestResult request_approval(bool is_forced, IsolationAction isolation_action);
   std::future<replication::RequestResult> start_drain(bool is_forced);
-  replication::RequestResult withdraw_from_routers(bool is_forced, const std::function<bool()>& is_spare = nullptr);
+  replication::RequestResult withdraw_from_routers(bool is_forced, const SpareCheck& is_spare = nullptr);
+  /// Repeats an approval by `is_spare`, or an earlier one if that is null, once the routers have moved.
+  replication::RequestResult confirm_without_primary(const SpareCheck& is_spare, IsolationAction isolation_action);
   /// Returns kTimedOut if packets of sessions still arrive after kRouterTimeout.
   RouterWaitResult wait_for_routers(Instant withdrawal_time, bool must_be_quiet, IsolationAction isolation_action);
   void return_to_service();
@@ -93,6 +100,7 @@ class DrainController {
   /// The count of session packets at the end of the drain.
   uint64_t drained_packet_count_ = 0;
   bool is_stopped_ = false;
+  Instant next_router_count_time_ = Instant::min();
 };
 
 }  // namespace seawall

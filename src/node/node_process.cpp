@@ -42,14 +42,16 @@ void raise_descriptor_limit() {
 
 void serve_until_stopped(Node& node, const sigset_t& signals) {
   std::string last_refusal;
-  const auto is_spare = [&] {
+  nlohmann::json self;  // As of the approval, because a withdrawn node has no routers.
+  const auto is_spare = [&](SpareCheckStage stage) {
     try {
       // The files, because they may be newer than this process: the restart is what makes it use them.
       const ClusterDirectory& directory = node.get_context().get_directory();
-      const nlohmann::json self = node.get_status();
+      if (stage == SpareCheckStage::kApproval) self = node.get_status();
       return has_replacements(
           self,
-          fetch_cluster_status(load_cluster_config(directory.get_config_path()), load_secrets(directory)).at("nodes"));
+          fetch_cluster_status(load_cluster_config(directory.get_config_path()), load_secrets(directory)).at("nodes"),
+          stage);
     } catch (const std::exception& error) {
       spdlog::warn("cannot ask the other nodes whether they replace this one: {}", error.what());
       return false;

@@ -105,6 +105,9 @@ class Replica {
   /// See ReplacementMonitor::are_missing and ReplacementMonitor::are_unknown.
   [[nodiscard]] bool are_replacements_missing() const;
   [[nodiscard]] bool are_replacements_unknown() const;
+  /// See ReplacementMonitor::needs_router_count and ReplacementMonitor::record_router_count.
+  [[nodiscard]] bool needs_router_count() const;
+  void record_router_count(size_t router_count, Instant now);
   /// Makes a drained filter degraded instead of down while it has lost all nodes, and returns true during that time.
   /// Its replacements may have failed, and a router that has a ready filter does not use it.
   bool update_standby();

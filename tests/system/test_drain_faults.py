@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from local_cluster import LocalCluster, pause_process, wait_until
-from probe_network import Network
+from probe_network import ACK, Network, build_tcp_packet
 
 
 def get_filter_status(cluster: LocalCluster) -> dict:
@@ -36,6 +36,31 @@ def test_filter_returns_if_its_replacement_fails_during_the_wait(cluster: LocalC
     wait_until(lambda: get_filter_status(cluster)["state"] == "ready")
     assert get_filter_status(cluster)["pid"] == nodes["filter-1"]["pid"]
     assert network.is_forwarded(nodes["filter-1"], 40000)
+
+
+@pytest.mark.parametrize("fault", ["bfd", "pause"])
+def test_filter_returns_if_its_replacement_fails_during_a_stop_without_a_primary(
+    cluster: LocalCluster, connect_router, fault: str
+) -> None:
+    router = connect_router(cluster)
+    network = Network(cluster)
+    network.establish_session(40000)
+    nodes = cluster.get_nodes()
+    for name in ("tracker-1", "tracker-2"):
+        pause_process(nodes[name]["pid"])  # `up` continues them when it stops.
+    wait_until(lambda: get_filter_status(cluster)["state"] == "degraded")
+    # The wait for the routers ends 250 ms after the last packet, which is before ReplacementMonitor reports a failure.
+    packet = build_tcp_packet(40000, ACK, 1001, 5001, is_inbound=True)
+    with network.repeat_packet(nodes["filter-1"], packet, interval_seconds=0.01):
+        os.kill(nodes["filter-1"]["pid"], signal.SIGTERM)
+        wait_until(lambda: get_filter_status(cluster)["is_draining"])
+        if fault == "bfd":
+            router.disconnect_node("filter-2")
+        else:
+            os.kill(nodes["filter-2"]["pid"], signal.SIGSTOP)
+    wait_until(lambda: "returning to service" in cluster.read_logs()["filter-1"], 10)
+    wait_until(lambda: get_filter_status(cluster)["connected_router_count"] == 1)
+    assert get_filter_status(cluster)["pid"] == nodes["filter-1"]["pid"]
 
 
 def pause_other_nodes(nodes: dict[str, dict]) -> None:
