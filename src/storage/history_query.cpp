@@ -25,8 +25,27 @@ std::vector<HistoryQuery::ClockSample>::const_iterator HistoryQuery::find_sample
   return std::ranges::partition_point(samples_, [&](const ClockSample& sample) { return !is_reached(sample.clock); });
 }
 
+void HistoryQuery::update_gaps(const HistoryBlock& block) {
+  for (const SiteEvent& event : block.events) {
+    is_reloading_ |= event.kind == "snapshot_started";
+    if (!is_end_of_gap(event)) continue;
+    is_reloading_ = false;
+    // Without an earlier record, the gap covers what precedes the history.
+    const WallTime start = std::exchange(recording_time_, event.time).value_or(WallTime{});
+    if (start < event.time) gaps_.push_back({start, event.time});
+    if (gaps_.size() <= kGapCountMax) continue;
+    gaps_[1].start = gaps_[0].start;
+    gaps_.pop_front();
+  }
+  // A starting process records events before it has a table, but neither sessions nor samples of the clock.
+  const bool has_entries = !block.started_entries.empty() || !block.ended_entries.empty();
+  const bool has_ended_gap = std::ranges::any_of(block.events, is_end_of_gap);
+  if (!is_reloading_ && !has_ended_gap && (has_entries || block.events.empty())) recording_time_ = block.time;
+}
+
 void HistoryQuery::add_block(const HistoryBlock& block) {
   if (!oldest_time_) oldest_time_ = block.time;
+  update_gaps(block);
   const bool has_skipped_ticks =
       !samples_.empty() && block.clock.tick - samples_.back().clock.tick > kSampleTickStepMax;
   if (has_skipped_ticks || std::ranges::any_of(block.events, is_end_of_gap)) ++gap_count_;

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
+
 #include "session/selector.h"
 #include "storage/history_store.h"
 
@@ -21,12 +23,19 @@ struct SessionRecord {
   bool has_gap = false;
 };
 
+/// A period in which a tracker recorded no start or end, because it was not running or was loading its table.
+struct HistoryGap {
+  WallTime start;
+  WallTime end;
+};
+
 /// Joins the start and end entries of the selected sessions, and converts their ticks to wall times.
 class HistoryQuery {
  public:
   static constexpr size_t kRecordCountMax = 250'000;
   /// Sessions outside the period are remembered from their start to their end, so that the two can be joined.
   static constexpr size_t kOpenSessionCountMax = 1'750'000;
+  static constexpr size_t kGapCountMax = 1000;
 
   /// Selects the sessions that overlap [since, until].
   HistoryQuery(SessionSelector selector, WallTime since, WallTime until)
@@ -40,6 +49,8 @@ class HistoryQuery {
   /// Returns the sessions, the most recently ended last. Call it once.
   std::vector<SessionRecord> take_records();
   const std::vector<SiteEvent>& get_events() const { return events_; }
+  /// Oldest first. Gaps beyond kGapCountMax are joined with the oldest one.
+  const std::deque<HistoryGap>& get_gaps() const { return gaps_; }
   std::optional<WallTime> get_oldest_time() const { return oldest_time_; }
 
  private:
@@ -54,6 +65,7 @@ class HistoryQuery {
     uint32_t gap_count = 0;
   };
 
+  void update_gaps(const HistoryBlock& block);
   SessionRecord make_record(const SessionKey& key, const SessionStart& start) const;
   SessionRecord take_open_record(const SessionEntry& entry);
   void check_record_count() const;
@@ -71,6 +83,10 @@ class HistoryQuery {
   std::vector<std::pair<TimeoutTicks, Tick>> earlier_timeouts_;
   TimeoutTicks timeouts_{};  ///< Of the last block.
   uint32_t gap_count_ = 0;
+  std::deque<HistoryGap> gaps_;
+  /// The last time at which the tracker is known to have recorded starts and ends.
+  std::optional<WallTime> recording_time_;
+  bool is_reloading_ = false;
   absl::flat_hash_map<SessionKey, SessionStart> open_records_;
   std::vector<SessionRecord> records_;
   std::vector<SiteEvent> events_;

@@ -11,6 +11,12 @@ using nlohmann::json;
 
 constexpr int64_t kSkewMilliseconds = 2000;
 
+/// In Unix milliseconds.
+struct Period {
+  int64_t start = 0;
+  int64_t end = 0;
+};
+
 bool has_equal_field(const json& left, const json& right, const char* name) {
   return !left[name].is_null() && left[name] == right[name];
 }
@@ -25,6 +31,8 @@ bool has_same_identity(const json& left, const json& right) {
   return has_equal_field(left, right, "first_tick") || has_equal_field(left, right, "last_tick") ||
          (left["state"] == "live" && right["state"] == "live");
 }
+
+bool is_truncated(const json& reply) { return reply["match_count"] > reply["sessions"].size(); }
 
 bool has_final_state(const json& session) { return session["state"] == "live" || !session["end"].is_null(); }
 
@@ -81,12 +89,53 @@ bool ends_before(const json& left, const json& right) {
   return get_key(left) < get_key(right);
 }
 
-/// Joins each record without a start to the one before it, if that has no end. No tracker confirms such a pair.
-void join_across_gaps(std::vector<json>& records) {
+/// Returns the periods in which the tracker of `reply` recorded nothing. The first begins at time 0.
+std::vector<Period> list_gaps(const json& reply) {
+  const json& history_start = reply["history_start"];
+  std::vector<Period> gaps{{0, history_start.is_null() ? INT64_MAX : history_start.get<int64_t>()}};
+  for (const json& gap : reply.value("gaps", json::array())) {
+    if (gap["start"] > gaps.back().end) gaps.push_back({gap["start"], gap["end"]});
+    gaps.back().end = std::max<int64_t>(gaps.back().end, gap["end"]);
+  }
+  return gaps;
+}
+
+/// Returns the periods after the start of the history in which no tracker recorded.
+json intersect_gaps(std::span<const json> replies) {
+  std::multimap<int64_t, bool> boundaries;
+  for (const json& reply : replies) {
+    for (const Period& gap : list_gaps(reply)) boundaries.insert({{gap.start, true}, {gap.end, false}});
+  }
+  json gaps = json::array();
+  size_t open_count = 0;
+  int64_t start = 0;
+  for (const auto& [time, is_start] : boundaries) {
+    if (open_count == replies.size() && start != 0 && start < time) gaps.push_back({{"start", start}, {"end", time}});
+    open_count = is_start ? open_count + 1 : open_count - 1;
+    start = time;
+  }
+  return gaps;
+}
+
+/// Returns whether two trackers recorded different starts of one session, as one that is being cut off can. A tracker
+/// without a gap between the starts would otherwise have recorded the end of `head`.
+bool is_duplicate_start(const json& head, const json& next, std::span<const std::vector<Period>> gaps_by_tracker) {
+  if (has_final_state(head) || head["start"].is_null() || next["start"].is_null()) return false;
+  const auto separates_starts = [&](const Period& gap) {
+    return gap.start <= std::max(head["start"], next["start"]) && gap.end > std::min(head["start"], next["start"]);
+  };
+  return std::ranges::any_of(gaps_by_tracker,
+                             [&](const auto& gaps) { return std::ranges::none_of(gaps, separates_starts); });
+}
+
+/// Joins each record without an end to the next one, if that has no start or a duplicate one. No tracker confirms such
+/// a pair.
+void join_across_gaps(std::vector<json>& records, std::span<const std::vector<Period>> gaps_by_tracker) {
   std::stable_sort(records.begin(), records.end(), ends_before);
   std::vector<json> joined;
   for (json& record : records) {
-    if (joined.empty() || !is_continued_by(joined.back(), record)) {
+    if (joined.empty() ||
+        !(is_continued_by(joined.back(), record) || is_duplicate_start(joined.back(), record, gaps_by_tracker))) {
       joined.push_back(std::move(record));
       continue;
     }
@@ -98,7 +147,10 @@ void join_across_gaps(std::vector<json>& records) {
 
 json merge_sessions(std::span<const json> replies) {
   std::map<json, std::vector<json>> records_by_tuple;
+  std::vector<std::vector<Period>> gaps_by_tracker;
   for (const json& reply : replies) {
+    // A tracker of release 0.1.0 does not name its gaps, and a truncated reply omits ends.
+    if (reply.contains("gaps") && !is_truncated(reply)) gaps_by_tracker.push_back(list_gaps(reply));
     for (const json& session : reply["sessions"]) {
       append_record(session,
                     records_by_tuple[json::array({session["protocol"], session["client"], session["server"]})]);
@@ -107,7 +159,7 @@ json merge_sessions(std::span<const json> replies) {
   std::vector<json> sessions;
   for (auto& [tuple, records] : records_by_tuple) {
     merge_pairs(records);
-    join_across_gaps(records);
+    join_across_gaps(records, gaps_by_tracker);
     std::ranges::move(records, std::back_inserter(sessions));
   }
   for (json& session : sessions) {
@@ -168,12 +220,13 @@ json merge_histories(std::span<const json> replies) {
   json merged{{"sessions", merge_sessions(replies)},
               {"events", merge_events(replies)},
               {"causes", merge_causes(replies)},
+              {"gaps", intersect_gaps(replies)},
               {"rules_start", nullptr},
               {"is_truncated", false},
               {"history_start", nullptr},
               {"warnings", json::array()}};
   for (const json& reply : replies) {
-    if (reply["match_count"] > reply["sessions"].size()) merged["is_truncated"] = true;
+    if (is_truncated(reply)) merged["is_truncated"] = true;
     for (const char* name : {"history_start", "rules_start"}) {
       const json start = reply.value(name, json());
       if (merged[name].is_null() || (!start.is_null() && start < merged[name])) merged[name] = start;

@@ -7,7 +7,7 @@
 namespace seawall {
 
 /// Merges the trackers' replies to `GET /v1/sessions/history`, each with a `tracker` name added, into one. A tracker
-/// misses what happens while it is down, and the others fill that in.
+/// misses what happens while it is down, and the others fill that in. The `gaps` of the result are those of all.
 nlohmann::json merge_histories(std::span<const nlohmann::json> replies);
 
 /// Keeps the latest `limit` sessions of a merged `history`.
@@ -20,6 +20,7 @@ struct HistoryPeriod {
 
   /// Returns true if a merged `session` lacks the confirmed start or end that would show whether it lies in the period.
   bool is_undecided(const nlohmann::json& session) const;
+  /// Accepts a session or a gap.
   bool excludes(const nlohmann::json& session) const;
 };
 

@@ -87,6 +87,18 @@ TrackerReplies query_trackers(const std::vector<AdminClient>& trackers, const Ht
   return {std::move(replies), std::move(errors)};
 }
 
+/// Keeps the gaps that overlap `period`, and adds a warning that names the latest.
+void report_gaps(json& history, const HistoryPeriod& period) {
+  auto& gaps = history["gaps"].get_ref<json::array_t&>();
+  std::erase_if(gaps, std::bind_front(&HistoryPeriod::excludes, period));
+  if (gaps.empty()) return;
+  history["warnings"].push_back(fmt::format(
+      "no tracker that answered was recording from {} to {}{}; sessions that started or ended then may lack that time "
+      "or be missing",
+      format_time(gaps.back()["start"], kLocalFormat), format_time(gaps.back()["end"], kLocalFormat),
+      gaps.size() > 1 ? fmt::format(", or in {} earlier gaps that --json lists", gaps.size() - 1) : ""));
+}
+
 json fetch_history(const CommonOptions& common, HttpQuery query) {
   ProgressDisplay progress("searching");
   const std::vector<AdminClient> trackers = find_serving_nodes(common, true);
@@ -94,10 +106,11 @@ json fetch_history(const CommonOptions& common, HttpQuery query) {
   if (replies.empty()) throw Error("{}", errors[0]);
   json history = merge_histories(replies);
   for (const std::string& error : errors) history["warnings"].push_back(error);
+  const HistoryPeriod period = get_period(query);
+  report_gaps(history, period);
 
   // A tracker that missed a session's start or end reports it for any period, while the trackers that know better
   // omit it. Their records then come from a second query without the period.
-  const HistoryPeriod period = get_period(query);
   const auto is_undecided = std::bind_front(&HistoryPeriod::is_undecided, period);
   if (std::ranges::none_of(history["sessions"], is_undecided)) return history;
   query.erase("since");
@@ -121,8 +134,10 @@ void print_json(json history) {
     if (!time.is_null()) time = format_time(time, kJsonFormat);
   };
   for (const char* name : {"history_start", "rules_start"}) convert_time(history[name]);
-  for (json& cause : history["causes"]) {
-    for (const char* name : {"start", "end"}) convert_time(cause[name]);
+  for (const char* list_name : {"causes", "gaps"}) {
+    for (json& period : history[list_name]) {
+      for (const char* name : {"start", "end"}) convert_time(period[name]);
+    }
   }
   for (json& event : history["events"]) convert_time(event["time"]);
   for (json& session : history["sessions"]) {

@@ -90,11 +90,16 @@ json query_history(AdminApi& api, HistoryRecorder& recorder, const HistoryReques
   const CauseQuery cause_query{request.selector, request.since, request.until, listed, query.get_events()};
   const std::vector<replication::RuleSet> rule_history = api.get_rule_store().list_history();
   json events = format_events(query.get_events(), listed, request, problems);
+  json gaps = json::array();
+  for (const auto& [start, end] : query.get_gaps()) {
+    gaps.push_back({{"start", format_time(start)}, {"end", format_time(end)}});
+  }
   return {{"causes", request.has_client ? find_causes(cause_query, api.get_rule_store()) : json::array()},
           {"rules_start", rule_history.empty() ? json() : json(rule_history.back().push_time * 1000)},
           {"match_count", records.size()},
           {"sessions", std::move(sessions)},
           {"events", std::move(events)},
+          {"gaps", std::move(gaps)},
           {"history_start", format_time(query.get_oldest_time())},
           {"warnings", problems}};
 }

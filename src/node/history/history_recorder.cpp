@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 using storage::HistoryBlock;
 
 constexpr auto kBlockDuration = 100ms;
+constexpr auto kSyncInterval = 1s;
 constexpr size_t kBlockSizeMax = size_t{64} << 10U;
 constexpr size_t kPendingSizeMax = size_t{24} << 20U;
 
@@ -81,11 +82,14 @@ void HistoryRecorder::run_writer(const std::stop_token& stop_token) {
   configure_thread("history", ThreadPriority::kNormal);
   std::mutex sleep_mutex;
   std::unique_lock sleep_lock(sleep_mutex);
+  Instant sync_time = read_clock();
   for (bool is_last = false; !is_last;) {
-    std::condition_variable_any().wait_for(sleep_lock, stop_token, 1s, [] { return false; });
+    std::condition_variable_any().wait_for(sleep_lock, stop_token, kBlockDuration, [] { return false; });
     is_last = stop_token.stop_requested();
+    const bool is_sync_due = is_last || read_clock() >= sync_time + kSyncInterval;
+    if (is_sync_due) sync_time = read_clock();
     const std::lock_guard lock(writer_mutex_);
-    write_pending_blocks();
+    write_pending_blocks(is_sync_due);
   }
 }
 
@@ -98,18 +102,20 @@ void HistoryRecorder::record_rule_changes() {
   for (const storage::SiteEvent& event : events) get_open_block().events.push_back(event);
 }
 
-void HistoryRecorder::write_pending_blocks() {
+void HistoryRecorder::write_pending_blocks(bool is_sync_due) {
   record_rule_changes();
   std::vector<HistoryBlock> blocks;
   {
     const std::lock_guard lock(mutex_);
-    if (context_.get_health(read_clock()) != Health::kDown) get_open_block();  // A sample of the cluster's clock.
+    // A sample of the cluster's clock.
+    if (is_sync_due && context_.get_health(read_clock()) != Health::kDown) get_open_block();
     blocks.swap(pending_blocks_);
     pending_size_ = 0;
   }
   size_t index = 0;
   try {
     for (; index < blocks.size(); ++index) writer_.append_block(blocks[index]);
+    if (!is_sync_due) return;
     writer_.sync_segment();
     is_disk_failing_ = false;
   } catch (const Error& error) {
@@ -122,7 +128,7 @@ void HistoryRecorder::write_pending_blocks() {
 }
 
 std::vector<std::string> HistoryRecorder::read_blocks(const std::function<void(const HistoryBlock&, double)>& visit) {
-  if (const std::unique_lock lock(writer_mutex_, 500ms); lock) write_pending_blocks();
+  if (const std::unique_lock lock(writer_mutex_, 500ms); lock) write_pending_blocks(/*is_sync_due=*/true);
   std::vector<std::string> problems = storage::read_history(file_system_, context_.get_cluster().cluster_id, visit);
   if (get_lost_count() > 0) {
     problems.push_back(fmt::format("{} starts and ends were not saved; check the tracker's disk", get_lost_count()));

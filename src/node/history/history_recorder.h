@@ -15,8 +15,8 @@ class AdminApi;
 
 /// Records session starts and ends and the site's events on a tracker's disk.
 ///
-/// The replication thread only appends to memory. Another thread writes once a second, so a slow or full disk loses
-/// history and never delays a session.
+/// The replication thread only appends to memory. Another thread writes every 100 ms and syncs once a second, so a slow
+/// or full disk loses history and never delays a session.
 class HistoryRecorder final : public SessionListener {
  public:
   explicit HistoryRecorder(WorkerContext& context);
@@ -40,7 +40,7 @@ class HistoryRecorder final : public SessionListener {
   void run_writer(const std::stop_token& stop_token);
   /// These two need `writer_mutex_`.
   void record_rule_changes();
-  void write_pending_blocks();
+  void write_pending_blocks(bool is_sync_due);
 
   WorkerContext& context_;
   DiskFileSystem file_system_;

@@ -1,6 +1,5 @@
 #include "cli/sessions/history_merge.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
@@ -25,8 +24,8 @@ json make_session(const char* state, const json& start, const json& end) {
 }
 
 json make_reply(const char* tracker, const std::vector<json>& sessions, const std::vector<json>& events = {}) {
-  return {{"tracker", tracker}, {"sessions", sessions}, {"match_count", sessions.size()},
-          {"events", events},   {"history_start", 0},   {"warnings", json::array()}};
+  return {{"tracker", tracker}, {"sessions", sessions},      {"match_count", sessions.size()}, {"events", events},
+          {"history_start", 0}, {"warnings", json::array()}, {"gaps", json::array()}};
 }
 
 TEST(HistoryMerge, JoinsWhatDifferentTrackersSawOfEachSession) {
@@ -63,7 +62,30 @@ TEST(HistoryMerge, ListsASessionOnceIfACutOffTrackerRecordedAnotherStart) {
   const json merged =
       merge_histories(std::array{make_reply("a", std::vector<json>(1, early)),
                                  make_reply("b", std::vector<json>(1, make_session("live", 7000, nullptr)))});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(merged["sessions"].size(), 1), "sessions");
+  ASSERT_EQ(merged["sessions"].size(), 1);
+  // A reply for a period omits an earlier session, so the command must ask again without the period.
+  EXPECT_TRUE((HistoryPeriod{8000, 9000}.is_undecided(merged["sessions"][0])));
+}
+
+TEST(HistoryMerge, KeepsTwoStartsApartUnlessATrackerWouldHaveReportedAnEndBetweenThem) {
+  json first = make_reply("a", std::vector<json>(1, make_session("expired", 100, nullptr)));
+  first["gaps"] = json::parse(R"([{"start": 200, "end": 8000}])");
+  for (const char* patch : {R"({"gaps": [{"start": 300, "end": 6000}]})", R"({"history_start": 6000})",
+                            R"({"match_count": 2})", R"({"gaps": null})"}) {
+    json second = make_reply("b", std::vector<json>(1, make_session("live", 7000, nullptr)));
+    second.merge_patch(json::parse(patch));
+    EXPECT_EQ(merge_histories(std::array{first, second})["sessions"].size(), 2) << patch;
+  }
+}
+
+TEST(HistoryMerge, ReportsOnlyTheGapsOfAllTrackers) {
+  std::array replies{make_reply("a", {}), make_reply("b", {})};
+  replies[0]["gaps"] = json::parse(R"([{"start": 0, "end": 50}, {"start": 100, "end": 400}, {"start": 500, "end": 600},
+                                       {"start": 800, "end": 950}])");
+  replies[1]["gaps"] = json::parse(R"([{"start": 600, "end": 700}, {"start": 850, "end": 900}])");
+  replies[1]["history_start"] = 300;
+  EXPECT_EQ(merge_histories(replies)["gaps"],
+            json::parse(R"([{"start": 100, "end": 300}, {"start": 850, "end": 900}])"));
 }
 
 TEST(HistoryMerge, TakesTheLastPacketFromTheTrackerThatWasNotPaused) {

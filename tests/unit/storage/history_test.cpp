@@ -100,6 +100,19 @@ TEST_F(HistoryTest, BoundsTheLastActivityByTheTimeoutThatAppliedThen) {
   }
 }
 
+TEST_F(HistoryTest, GapLastsFromTheLastRecordUntilTheTableIsVerified) {
+  for (const char* event_kind : {"snapshot_started", "health_changed"}) {
+    std::array blocks{make_block(1), make_block(5), make_block(6), make_block(7), make_block(8)};
+    blocks[1].events.push_back({blocks[1].time, event_kind, ""});
+    // A tracker that reloads its table while it is in service keeps sampling the clock.
+    if (std::string_view(event_kind) != "snapshot_started") blocks[2].events = blocks[1].events;
+    blocks[3].events.push_back({blocks[3].time, "verified", ""});
+    HistoryQuery query({}, kEpoch, kEpoch + 1h);
+    for (const HistoryBlock& block : blocks) query.add_block(block);
+    EXPECT_THAT(query.get_gaps(), testing::ElementsAre(testing::FieldsAre(kEpoch + 1s, kEpoch + 7s))) << event_kind;
+  }
+}
+
 class ClassChangeHistoryTest : public HistoryTest {
  protected:
   /// The session's only packet is at 10 s, and a later change to class 0 has raised its active_until.
