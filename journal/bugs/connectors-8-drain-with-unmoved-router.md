@@ -24,3 +24,17 @@ therefore takes 5 s while a router is off. Test: `test_a_filter_stays_while_a_ro
 silent. Refusing every such drain would break the sites with static routes. A router that confirms the withdrawal in BFD but
 keeps its route still has the gap of 250 ms. The other filters have no evidence either, because a silent session reaches none of them.
 `test_a_filter_stays_while_a_router_has_a_silent_session` shows the limit, and is expected to fail.
+
+**Why no bounded wait fixes it:** Take two sites with a router that has no BFD session, and one established session that is silent. In the
+first the router has moved or is off, and in the second its static route still leads to the filter. Every node has the same inputs on both
+until that session's next packet, so the drain ends alike on both. If it succeeds, the second site loses that packet. If not, no filter of the
+first can stop, which includes every site on which one router is off. The inputs that remain do not separate the sites:
+
+| Input | Why it does not help |
+|---|---|
+| Other filters receive packets from that router | With several next hops they did so before |
+| A probe through the router | A packet from a filter is routed to the servers, not diverted. A diverted one would test only its own hash. |
+| The sessions that this filter has forwarded appear at others | A session that has been silent since the last rehash is on no filter's list |
+
+The only sound rule waits until every session of the site has appeared at another filter or has expired: up to 18 hours per filter with the default
+timeouts. That contradicts the promised bound on a stop, so it was not built.
