@@ -30,8 +30,7 @@ struct FlowIdentity {
 template <size_t WayCount>
 class alignas(64) FlowBucket {
  public:
-  /// Long enough to adopt a flow that only sends keepalives.
-  static constexpr uint32_t kLifetime = FlowTime::to_units(std::chrono::seconds(150));
+  static constexpr uint32_t kLifetime = FlowEvidence::kLifetime;
   /// Younger flows are evicted only if the bucket has no other.
   static constexpr uint32_t kProtectedAge = FlowTime::to_units(std::chrono::seconds(3));
   /// The same for an unconfirmed flow with kHandshakeFlag. It covers four retransmissions of TCP.

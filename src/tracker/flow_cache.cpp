@@ -53,7 +53,7 @@ inline void FlowCache::assign_way(Assignment& assignment, const FlowSummary& sum
   const auto continue_flow = [&](auto& bucket, size_t way) {
     identity.eviction_class = bucket.get_eviction_class(way);
     assignment.previous_time = bucket.get_time(way);
-    if (now - assignment.previous_time <= bucket.kLifetime) assignment.previous_evidence = &bucket.get_evidence(way);
+    assignment.previous_evidence = &bucket.get_evidence(way);
   };
   const auto take_way = [&](auto& bucket, size_t way) {
     identity.eviction_class |= is_server_challenge(summary) ? FlowIdentity::kHandshakeFlag : 0;

@@ -37,12 +37,15 @@ bool is_server_token(uint64_t slot) { return (slot & 1U) != 0; }
 }  // namespace
 
 void FlowEvidence::advance_time(FlowTime previous, FlowTime now) {
+  if (now - previous > (is_confirmed_ ? kSilenceMax : kLifetime)) return discard_evidence();
   timer_ = std::min(timer_ + count_elapsed_units(previous, now, kTimerShift), kTimerSilence + 1);
   is_waiting_ = is_waiting_ && timer_ < kResubmissionAge;
   if (!is_confirmed_) return;
   two_way_age_ = std::min(two_way_age_ + count_elapsed_units(previous, now, kTwoWayAgeShift), kMatureAge);
   if (timer_ > kTimerSilence) two_way_age_ = 0;
-  if (now - previous <= kSilenceMax) return;
+}
+
+void FlowEvidence::discard_evidence() {
   const bool had_tcp_handshake = earlier_proof_ == Proof::kTcp;
   *this = {};
   if (had_tcp_handshake) earlier_proof_ = Proof::kTcp;

@@ -32,6 +32,9 @@ class FlowEvidence {
   /// A proof compares at most this many distinct remote tokens with one server token or initial sequence number.
   static constexpr unsigned kTryCountMax = 8;
 
+  /// A longer silence discards the evidence. Long enough to adopt a flow that only sends keepalives.
+  static constexpr uint32_t kLifetime = FlowTime::to_units(std::chrono::seconds(150));
+
   /// The rounds that try_repair needs, for a flow with half of an echo and for any other.
   static constexpr unsigned kRoundCountWithToken = 3;
   static constexpr unsigned kRoundCountWithoutToken = 10;
@@ -80,6 +83,8 @@ class FlowEvidence {
     NumberPair acknowledgements;
   };
 
+  /// Keeps only the record of a confirmed TCP handshake.
+  void discard_evidence();
   uint32_t count_active_packet(bool is_outbound);
   void add_tcp_summary(const FlowSummary& summary);
   void add_tcp_acknowledgement(uint32_t number);

@@ -3,6 +3,7 @@
 test --- VXLAN mirror ---> tracker-1 (inbound), tracker-2 (outbound) --- summaries ---> owner ---> log
 """
 
+import contextlib
 import http.server
 import ipaddress
 import json
@@ -11,15 +12,16 @@ import shutil
 import signal
 import socket
 import struct
+import subprocess
 import threading
 import time
 import tomllib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from datetime import datetime
 from pathlib import Path
 from typing import Any
 
-from local_cluster import LocalCluster, pause_process, run_seawall, wait_until
+from local_cluster import SEAWALL, LocalCluster, pause_process, run_seawall, wait_until
 from probe_network import ENCAPSULATION
 
 SERVER = ("198.51.100.7", 27015)
@@ -188,20 +190,63 @@ class StoppingTrackerHandler(http.server.BaseHTTPRequestHandler):
         self.wfile.write(b'{"name": "tracker-1", "role": "tracker", "state": "ready"}')
 
 
-def test_list_asks_another_node_if_one_stops(cluster: LocalCluster, tmp_path: Path) -> None:
-    mirror_flows(cluster, [("203.0.113.1", 5000)], [b"first", b"second", b"third"])
-    expected_clients = wait_until(lambda: list_clients(cluster))
-    directory = tmp_path / "client"
+class EndlessExportHandler(StoppingTrackerHandler):
+    """Sends the rows of an export until the client closes the connection."""
+
+    def do_GET(self) -> None:
+        if not self.path.startswith("/v1/sessions/export"):
+            super().do_GET()
+            return
+        self.send_response(200)
+        self.end_headers()
+        with contextlib.suppress(ConnectionError):
+            for _ in range(3000):
+                self.wfile.write(b"udp,192.0.2.1,50000,198.51.100.7,27015,weak,udp\n" * 1000)
+                time.sleep(0.01)
+
+
+@contextlib.contextmanager
+def serve_mock_tracker(
+    cluster: LocalCluster, directory: Path, handler: type[StoppingTrackerHandler]
+) -> Iterator[http.server.HTTPServer]:
+    """Creates the cluster directory `directory`, in which a server with `handler` replaces the first tracker."""
     shutil.copytree(cluster.directory / "secrets", directory / "secrets")
     configuration = (cluster.directory / "cluster.toml").read_text()
     admin_address = tomllib.loads(configuration)["node"][0]["admin_address"]
-    with http.server.HTTPServer(("127.0.0.1", 0), StoppingTrackerHandler) as server:
+    with http.server.HTTPServer(("127.0.0.1", 0), handler) as server:
         server.requested_paths = []
         (directory / "cluster.toml").write_text(configuration.replace(admin_address, f"127.0.0.1:{server.server_port}"))
         threading.Thread(target=server.serve_forever).start()
         try:
-            output = run_seawall("sessions", "list", "--json", "--cluster", directory).stdout
+            yield server
         finally:
             server.shutdown()
+
+
+def test_list_asks_another_node_if_one_stops(cluster: LocalCluster, tmp_path: Path) -> None:
+    mirror_flows(cluster, [("203.0.113.1", 5000)], [b"first", b"second", b"third"])
+    expected_clients = wait_until(lambda: list_clients(cluster))
+    directory = tmp_path / "client"
+    with serve_mock_tracker(cluster, directory, StoppingTrackerHandler) as server:
+        output = run_seawall("sessions", "list", "--json", "--cluster", directory).stdout
     assert server.requested_paths[-1].startswith("/v1/sessions")
     assert {session["client"] for session in json.loads(output)["sessions"]} == expected_clients
+
+
+def test_an_interrupted_export_leaves_only_the_earlier_file(cluster: LocalCluster, tmp_path: Path) -> None:
+    output_path = tmp_path / "exports/sessions.csv"
+    output_path.parent.mkdir()
+    output_path.write_text(HEADER)
+    # A background job inherits an ignored SIGINT.
+    command = ["env", "--default-signal", SEAWALL, "sessions", "export", output_path, "--cluster", tmp_path / "client"]
+    with (
+        serve_mock_tracker(cluster, tmp_path / "client", EndlessExportHandler),
+        subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as export,
+    ):
+        wait_until(lambda: len(list(output_path.parent.iterdir())) == 2)
+        export.send_signal(signal.SIGINT)
+        _, error_output = export.communicate(timeout=30)
+    assert list(output_path.parent.iterdir()) == [output_path]
+    assert output_path.read_text() == HEADER
+    assert export.returncode == 1
+    assert "interrupted" in error_output

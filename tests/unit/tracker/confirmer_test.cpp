@@ -155,7 +155,6 @@ TEST(Confirmer, NeverAdoptsARefusedTcpFlowWhoseHandshakeItSaw) {
   EXPECT_EQ(std::ranges::count(tracker.confirmations, true, &Confirmation::is_adopted), 0);
 }
 
-// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
 TEST(Confirmer, KeepsARefusedTcpFlowWithinTheQuotasAfterALongSilence) {
   TestTracker tracker(make_spec("generic", "observe"));
   tracker.establishes = false;
@@ -163,7 +162,31 @@ TEST(Confirmer, KeepsARefusedTcpFlowWithinTheQuotasAfterALongSilence) {
   tracker.now += 200s;
   mirror_round_trip(tracker, kTcpAck);
   ASSERT_EQ(tracker.confirmations.size(), 2);
+  EXPECT_FALSE(tracker.confirmations.back().is_adopted);
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST(Confirmer, KeepsARefusedTcpFlowWithinTheQuotasAfterAnEviction) {
+  constexpr uint32_t kCacheCapacity = 16;
+  TestTracker tracker(make_spec("generic", "observe"), {kCacheCapacity, 200'000});
+  tracker.establishes = false;
+  mirror_round_trip(tracker, kTcpSyn | kTcpAck);
+  tracker.now += 10s;
+  for (uint32_t index = 0; index < kCacheCapacity; ++index) tracker.mirror_exchange(make_key(index));
+  mirror_round_trip(tracker, kTcpAck);
+  ASSERT_EQ(tracker.confirmations.back().key, kTcpKey);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(tracker.confirmations.back().is_adopted), "is_adopted");
+}
+
+TEST(Confirmer, DiscardsUnconfirmedEvidenceAfterItsLifetime) {
+  for (const auto& [idle_time, expected_level] : {std::pair{149s, ProofLevel::kWeak}, {151s, ProofLevel::kNone}}) {
+    TestTracker tracker;
+    tracker.mirror_udp(kKey, false, "01");
+    tracker.mirror_udp(kKey, true, "02");
+    tracker.now += idle_time;
+    tracker.mirror_udp(kKey, false, "03");
+    EXPECT_EQ(tracker.get_level(kKey), expected_level) << idle_time.count();
+  }
 }
 
 TEST(Confirmer, TakesCopiesOfDifferentLengthsForOnePacket) {

@@ -75,6 +75,32 @@ TEST(ExpectedReply, FollowsNoAnswerToASpoofedSegment) {
   }
 }
 
+/// Mirrors a request of the server's client socket and its reply under `rules`. Returns the number of hints.
+size_t mirror_request(TestTracker& tracker, const rules::RuleSet& rules, bool is_request_lost = false) {
+  size_t hint_count = 0;
+  tracker.now += 1100ms;
+  for (const bool is_outbound : {true, false}) {
+    if (is_outbound && is_request_lost) continue;
+    const Bytes datagram = build_datagram(make_packet(kKey, is_outbound));
+    const auto summaries = tracker.intake.process_datagrams(std::array{ByteView(datagram)}, &rules, {});
+    tracker.confirmer.add_summaries(summaries, rules, tracker.now, false, tracker.confirmations);
+    hint_count += tracker.intake.get_requests().size();
+  }
+  return hint_count;
+}
+
+// The tracker receives the packets of a flow that the remote started, so this limits the fixes of KnownHintIssues.
+TEST(ExpectedReply, ClientSocketGetsASessionIfTheMirrorLostItsFirstRequest) {
+  const rules::RuleSet closed_rules(make_spec_with_closed_ports());
+  for (const bool was_port_listed : {false, true}) {
+    TestTracker tracker(was_port_listed ? make_spec("quake3") : make_spec_with_closed_ports());
+    mirror_request(tracker, tracker.rule_set, true);
+    mirror_request(tracker, tracker.rule_set);
+    EXPECT_EQ(mirror_request(tracker, closed_rules), 1) << was_port_listed;
+    EXPECT_FALSE(tracker.confirmations.empty()) << was_port_listed;
+  }
+}
+
 TEST(KnownHintIssues, UdpFlowThatTheRemoteStartsAtAClosedPortGetsNoSession) {
   TestTracker tracker(make_spec_with_closed_ports());
   const SessionKey key{kRemote, kServer, kRemotePort, 34197};
@@ -87,12 +113,7 @@ TEST(KnownHintIssues, UnprovenFlowGetsNoSessionAfterAPushClosesItsPort) {
   tracker.mirror_exchange(kKey);
   ASSERT_TRUE(tracker.confirmations.empty());
   const rules::RuleSet closed_rules(make_spec_with_closed_ports());
-  for (const bool is_outbound : {true, false, true, false}) {
-    tracker.now += 1100ms;
-    const Bytes datagram = build_datagram(make_packet(kKey, is_outbound));
-    const auto summaries = tracker.intake.process_datagrams(std::array{ByteView(datagram)}, &closed_rules, {});
-    tracker.confirmer.add_summaries(summaries, closed_rules, tracker.now, false, tracker.confirmations);
-  }
+  for (int count = 0; count < 2; ++count) mirror_request(tracker, closed_rules);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tracker.confirmations.empty()), "confirmations");
 }
 
