@@ -15,7 +15,7 @@ comment before and after the rows, and `import` refuses a file that has only the
 work, because 0.1.0 refuses any other text there.
 
 **Test:** `test_a_hanging_restart_command_is_ended_and_its_node_returns`,
-`test_an_addition_that_cannot_be_saved_changes_nothing_and_can_be_repeated`, `test_output_to_a_full_disk_fails_the_command`
-and `test_export_returns_what_import_established`. No test interrupts an export.
+`test_an_addition_that_cannot_be_saved_changes_nothing_and_can_be_repeated`, `test_output_to_a_full_disk_fails_the_command`,
+`test_export_returns_what_import_established` and `test_an_interrupted_export_leaves_only_the_earlier_file`.
 
 **Cost:** A program that reads exports must skip comment lines after the header too.

@@ -20,6 +20,19 @@ A worker that [steals](../work-stealing.md) can overtake half of a datagram by a
 which adds that delay at the start of an imbalance (`QueueReader.LeavesAShortBacklogToTheOwnerOfTheQueue`). Three runs then lost 1, 0 and 3, so a
 worker that is descheduled for longer can still cost a datagram.
 
-**Still open.** `PortGroupTest.NoPortOvertakesAFirstFragmentThatAnotherHolds` is expected to fail. No fix was built. On paper: a
-worker cannot read a datagram's remaining fragments with its first, because they may not have arrived; and suspending stealing at a
-queue with fragments lets one fragment per flood overflow it. A later fragment would have to be handed to the worker that holds the first.
+**Still open.** `PortGroupTest.NoPortOvertakesAFirstFragmentThatAnotherHolds` is expected to fail. In an attempt
+(`experiments/open_packet_bugs.patch`), no other worker reads a queue while one holds an unsent fragment from it. That fixes the test, but
+a few fragments then limit the whole queue to one worker. One outer flow of 50,000 packets per second, 2% of them fragments, went to three
+ports that take 30 us per packet. Percent of 500,000 packets, on sockets and on AF_XDP; one run each, on shared cores:
+
+| Other workers wait | Dropped at the queue | Read behind a backlog of over 8 ms |
+|---|---|---|
+| Never, as now | 0, 0 | 0, 0 |
+| Until the fragment is sent | 26, 28 | All that were read |
+| The same, up to a backlog of 50 ms | 0, 0 | 99, 99 |
+
+A busy worker sheds new flows from a backlog of 4 ms on, so any useful wait costs joins, and the bug returns after it.
+
+Handing only the overtaking fragment to the delayed worker is not enough: that worker can also be descheduled between two fragments of its
+own batch. A fix must let one worker at a time send all fragments of an address pair, in the order of their arrival, while the others forward the
+remaining packets. That needs a shared, bounded queue of copies, ordered across concurrent reads of a socket. It was not built.

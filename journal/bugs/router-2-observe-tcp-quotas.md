@@ -14,9 +14,14 @@ adoption; each proof still needs new packets. It uses a field that only UDP need
 
 **Test:** `Confirmer.NeverAdoptsARefusedTcpFlowWhoseHandshakeItSaw`.
 
-**Limit:** The fact lives in the flow cache. After an eviction, 150 s of silence or a change of the owning tracker, a
-refused connection cannot be told from one that predates the trackers, and is adopted.
+**A second cause:** After 150 s of silence the flow cache discarded the fact together with the evidence. It now keeps the fact for as
+long as it holds the flow, at no cost. `Confirmer.KeepsARefusedTcpFlowWithinTheQuotasAfterALongSilence` failed before.
 
-`Confirmer.KeepsARefusedTcpFlowWithinTheQuotasAfterALongSilence` shows that, and is expected to fail. Two fixes were rejected on
-paper, and none was built. Adopting outside the quotas only for one idle timeout after `observe` begins fails a site whose mirror
-is connected later. Not doing so at a service that has refused connections leaves its earlier players without sessions.
+**Still open:** After an eviction, or a restart or change of the owning tracker, the connection is adopted.
+`Confirmer.KeepsARefusedTcpFlowWithinTheQuotasAfterAnEviction` shows that, and is expected to fail.
+
+No complete fix is possible. In mid-stream, a refused connection has the same packets as one that predates the trackers, which
+must be adopted. Only a record of each refused connection tells them apart. Their number is unlimited, and the flow cache has a fixed size so that
+a flood cannot exhaust the memory. Two rules without such a record were rejected on paper. Adopting outside the quotas only for one idle
+timeout after `observe` begins fails a site whose mirror is connected later. Not doing so at a service that has refused connections leaves its
+earlier players without sessions.

@@ -15,9 +15,14 @@ request is now answered in 0.2 s at most: the first reply can be faster than the
 The cost is one look-up of the service for each such segment. A tracker cannot tell who opened a running connection, so one that a remote
 opened in `bypass` at an unlisted port is adopted too, as it already was in `observe` and from port 32768 up.
 
-**Still open:** While the server sends nothing, not even a keepalive probe, the remote's segments are dropped. To a filter they equal
-an ACK flood at a closed port. Giving them the out-of-state budget would let that flood reach every closed port, so it was rejected.
-Listing the server's local port range as a service avoids the bug.
+**Still open:** While the server sends nothing, not even a keepalive probe, the remote's segments are dropped. Listing the server's
+local port range as a service avoids the bug.
+
+An attempt (`experiments/open_packet_bugs.patch`) gives the out-of-state budget only to retransmitted data. The connection resumes, but
+2,000 of 100,000 packets of a spoofed flood that repeats its segments reach closed port 3306, instead of none.
+No fix is possible without that leak. After `bypass`, or once the session has expired, no node has a record of the connection, and the mirror shows
+nothing from the server. A forged segment and a real one are then the same input in the same state, and P6 requires that the forged one is dropped.
 
 **Test:** `ExpectedReply.FollowsARunningConnectionAtAClosedPortUntilItIsAdopted` failed before the fix.
-`ExpectedReply.FollowsNoAnswerToASpoofedSegment` guards the limit. `RemoteResumesAConnectionAtAClosedLowPort` is expected to fail.
+`ExpectedReply.FollowsNoAnswerToASpoofedSegment` and `RunningTcp.RepeatingFloodReachesNoClosedLowPort` guard the limit.
+`RemoteResumesAConnectionAtAClosedLowPort` is expected to fail.

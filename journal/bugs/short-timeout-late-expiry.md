@@ -1,6 +1,6 @@
 # Sessions with a timeout under 3 s expired late after a crash
 
-**Found by:** a model tester; the README listed it as a known issue.
+**Found by:** a model tester (answers-26); the README listed it as a known issue.
 
 **Symptom:** With a timeout of 2 s, a session outlived a filter's crash by about 7 s. P5 allows 6 s.
 

@@ -72,6 +72,17 @@ TEST(RunningTcp, RetransmissionToAClosedEphemeralPortOutranksAFlood) {
   EXPECT_LE(flood_count, 200 * 11);
 }
 
+// Each flow of the flood has the packets of the next test, so this limits the fixes of that issue.
+TEST(RunningTcp, RepeatingFloodReachesNoClosedLowPort) {
+  TestFilter test;
+  const auto make_flood_packet = [](uint32_t number) {
+    PacketSpec segment = make_data_segment(make_spoofed_address(number % 5000));
+    segment.destination_port = 3306;
+    return segment;
+  };
+  EXPECT_EQ(test.send_traffic(10'000, 10s, make_flood_packet)[Reason::kClosedPort], 100'000);
+}
+
 TEST(KnownRunningTcpIssues, RemoteResumesAConnectionAtAClosedLowPort) {
   TestFilter test;
   PacketSpec segment = make_data_segment(kPlayer);
