@@ -72,8 +72,10 @@ std::optional<RequestResult> RequestServer::evaluate(Job& job, std::vector<Recor
 }
 
 std::optional<RequestResult> RequestServer::evaluate_drain(const Job& job) {
-  std::optional<std::string> refusal = check_drain(peers_, job.source, find_stopping_nodes());
-  if (refusal && !clock_.poll_timer(job.start_time, kReplacementTimeout)) return std::nullopt;
+  const NodeSet stopping_nodes = find_stopping_nodes();
+  std::optional<std::string> refusal = check_drain(peers_, job.source, stopping_nodes);
+  const bool must_wait = refusal || has_only_new_replacements(peers_, job.source, stopping_nodes);
+  if (must_wait && !clock_.poll_timer(job.start_time, kReplacementTimeout)) return std::nullopt;
   return make_result(std::move(refusal));
 }
 

@@ -12,6 +12,10 @@ bool is_remaining(const PeerTable& peers, NodeId node, const NodeSet& stopping_n
          peers.get_peer(node).summary.health == Health::kReady;
 }
 
+bool may_replace(const PeerTable& peers, NodeId other, NodeId node, const NodeSet& stopping_nodes) {
+  return other != node && peers.is_filter(other) == peers.is_filter(node) && is_remaining(peers, other, stopping_nodes);
+}
+
 /// A node of wire version 1 reports only whether all routers use it, so it is assumed to have the first one alone.
 Routing get_routing(const Peer& peer) {
   const bool is_routed = peer.report.was_ready_throughout;
@@ -23,10 +27,7 @@ bool has_routed_replacements(const PeerTable& peers, NodeId node, const NodeSet&
   RouterSet routers_with_one = 0;
   RouterSet routers_with_two = 0;
   for (const RosterEntry& other : peers.get_roster().nodes) {
-    if (other.id == node || peers.is_filter(other.id) != peers.is_filter(node) ||
-        !is_remaining(peers, other.id, stopping_nodes)) {
-      continue;
-    }
+    if (!may_replace(peers, other.id, node, stopping_nodes)) continue;
     const RouterSet ready_routers = get_routing(peers.get_peer(other.id)).ready_routers;
     routers_with_two |= routers_with_one & ready_routers;
     routers_with_one |= ready_routers;
@@ -76,6 +77,17 @@ std::optional<std::string> remove_from_roster(const PeerTable& peers, NodeId nod
   }
   std::erase_if(roster.nodes, [node](const RosterEntry& listed) { return listed.id == node; });
   return std::nullopt;
+}
+
+bool has_only_new_replacements(const PeerTable& peers, NodeId node, const NodeSet& stopping_nodes) {
+  bool has_new_replacement = false;
+  for (const RosterEntry& other : peers.get_roster().nodes) {
+    if (!may_replace(peers, other.id, node, stopping_nodes)) continue;
+    const Peer& peer = peers.get_peer(other.id);
+    if (peer.report.was_ready_throughout) return false;
+    has_new_replacement |= get_routing(peer).is_ready_at_every_router();
+  }
+  return has_new_replacement;
 }
 
 std::optional<std::string> check_drain(const PeerTable& peers, NodeId node, const NodeSet& stopping_nodes) {

@@ -41,6 +41,25 @@ TEST_F(HoldTest, ShortTimeoutExpiresOnTimeAfterACrash) {
   }
 }
 
+TEST_F(HoldTest, StopJustAfterTheReturnOfTheOnlyOtherFilterStartsNoHold) {
+  cluster.options.roster = TestCluster(3, 2).options.roster;
+  const Routing routed{.listed_routers = 1, .ready_routers = 1, .usable_routers = 1, .may_have_stale_session = false};
+  const auto drain = [](Replica& replica, RequestId request, Instant now) { replica.start_drain(request, false, now); };
+  for (Duration offset{}; offset < kLocalTickDuration; offset += 50ms) {
+    start_cluster(3s);
+    for (const auto& [id, node] : cluster.nodes) node->routing = id == 4 ? Routing{.listed_routers = 1} : routed;
+    cluster.run_for(1s + offset);
+    cluster.get_node(4).routing = routed;
+    ASSERT_EQ(cluster.run_request(kFilter, drain).outcome, RequestOutcome::kSucceeded);
+    cluster.run_for(250ms);
+    ASSERT_EQ(cluster.run_request(kFilter, &Replica::finish_drain).outcome, RequestOutcome::kSucceeded);
+    cluster.kill_node(kFilter);
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster.get_node(0).get_status().hold_remaining, Duration{}) << offset.count();
+    cluster.nodes.clear();
+  }
+}
+
 /// No node has a session with the second router, which may therefore use a node that the others cannot reach.
 class SilentRouterTest : public HoldTest {
  protected:
