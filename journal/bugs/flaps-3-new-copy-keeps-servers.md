@@ -12,6 +12,8 @@ The outdated copy marks the server permanently. The rollback restores `was_copy_
 
 ## Fix and test
 
-Open. No fix was tried, for lack of time. The cause is from reading the code.
+An outdated copy no longer ends the state of unknown origins, with or without `incomplete`, so its marks are temporary. A rollback to a version of 0.1.0 counts as such a copy.
 
-Expected to fail: `EditRecordTest.NewCopyRemovesAServerThatACopyWithKnownOriginsKept`, `EditRecordTest.NewCopyRemovesAServerThatARollbackKept`.
+Cost: after an outdated copy without `incomplete`, the first file that is no copy still has the checks for unrecorded edits.
+
+Tests: `EditRecordTest.NewCopyRemovesAServerThatACopyWithKnownOriginsKept`, `EditRecordTest.NewCopyRemovesAServerThatARollbackKept`.

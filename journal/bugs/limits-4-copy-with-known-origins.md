@@ -12,8 +12,8 @@ A removed server returned and a changed port reverted, without confirmation.
 **Cost:** After a downgrade, a maintained file with the earlier `unrecorded_version` needs `--confirm` to change a server, and each push
 says so.
 
-**Open:** A copy from a cluster that had never run 0.1.0 has neither key, and can be identical to a handwritten file. It has the checks
-only as the first such file after the upgrade.
+**Second fix:** A copy from a cluster that had never run 0.1.0 had neither key, and could be identical to a handwritten file.
+`rules show` now always prints `unrecorded_version`, which is 1 in such a cluster. A file without the key has 0.
 
-**Test:** `test_a_copy_with_known_origins_undoes_no_later_unrecorded_edit`, `CopyWithKnownOriginsUndoesNoLaterUnrecordedEdit`.
-`CopyFromBeforeAFirstDowngradeUndoesNoUnrecordedEdit` is expected to fail.
+**Test:** `test_a_copy_with_known_origins_undoes_no_later_unrecorded_edit`, `CopyWithKnownOriginsUndoesNoLaterUnrecordedEdit`,
+`CopyFromBeforeAFirstDowngradeUndoesNoUnrecordedEdit`.

@@ -1,4 +1,4 @@
-# limits-5: After `--servers keep`, a rollback to an earlier version restores no server (open)
+# limits-5: After `--servers keep`, a rollback to an earlier version restored no server
 
 **Found by:** a model tester (limits).
 
@@ -8,7 +8,9 @@ stay, and a note says so. `rollback 2 --servers replace` restores those of versi
 **Cause:** The rollback clears the mark of [that option](procedures-8-rollback-of-kept-servers.md) only where the restored version has
 the same server. Every other marked server counts as an edit.
 
-**Fix:** None was built. Clearing all such marks before the merge would restore the servers. But the same mark is the only
-protection of the edits that release 0.1.0 did not record, so a mistake there would remove servers, whereas this bug keeps them.
+**Fix:** The rollback clears all such marks before the merge, and the restored version brings its own. The same mark can be the only
+protection of the edits that release 0.1.0 did not record. So the marks stay if the restored version is older than the last such edit.
 
-**Test:** `RollbackPastAPushThatKeptTheServersRestoresThem`, expected to fail.
+**Cost:** None.
+
+**Test:** `RollbackPastAPushThatKeptTheServersRestoresThem`, `RollbackPastAPushThatKeptTheServersKeepsEdits`.

@@ -17,9 +17,10 @@ edits other servers. Letting any rollback change a restored edit would remove su
 **Cost:** Two optional fields in the change log: up to a number per item, and 16 bytes per restored hash. Both are empty until a
 rollback restores an edit. An edit that repeats a restored one makes a version once.
 
-**Open:** A push that replaces a server again ends the record of its earlier removal, as before. A rollback to that removal then unlists the
-server without a record, so an older file or version can list it. No fix was built: the rollback would have to copy records from
-the restored log, and a wrong one makes later pushes ignore a server. `RollbackRestoresTheRecordOfARemovalAfterTwoPushes` is expected to fail.
+**Second fix:** A push that replaces a server again ends the record of its earlier removal. A rollback to that removal then unlisted the
+server without a record, so an older file or version could list it. A rollback now copies the missing hashes from the restored log, with
+their date, unless it has `--servers keep`. Undoing it removes them again. It adds none to a list that is nearly full.
 
 **Test:** `RollbackOfARollbackRestoresThePushOverAnEdit`, `RollbackKeepsAnEditThatRepeatsARestoredOne`,
 `PushMerge.ChainsOfRollbacksMatchTheModel`, and three more rollbacks after each push in `RepeatsUndoesAndRestoresAnyPushBesideRenames`.
+`RollbackRestoresTheRecordOfARemovalAfterTwoPushes` and `UndoneRollbackEndsTheRecordThatItRestored` show the second fix.

@@ -186,10 +186,38 @@ void ChangeLog::record_restored_edits(std::vector<uint64_t> hashes, uint64_t ver
   for (const auto& [hash, restored_version] : restored_versions_by_hash) {
     if (restored_version <= version) hashes.push_back(hash);
   }
-  for (const uint64_t hash : hashes) {
-    const auto entry = earlier.restored_versions_by_hash.find(hash);
-    restored_versions_by_hash[hash] = entry == earlier.restored_versions_by_hash.end() ? version : entry->second;
+  for (const uint64_t hash : hashes) restored_versions_by_hash[hash] = earlier.get_restored_version(hash, version);
+}
+
+void ChangeLog::restore_replaced_items(uint64_t version, const ChangeLog& earlier) {
+  const std::vector<uint64_t> earlier_hashes = expand_identities(earlier.list_replaced_items());
+  std::vector<uint64_t> ended_hashes;
+  for (const auto& [hash, restored_version] : restored_versions_by_hash) {
+    if (restored_version <= version && !std::ranges::binary_search(earlier_hashes, hash)) ended_hashes.push_back(hash);
   }
+  remove_replaced_items(std::move(ended_hashes));
+
+  const std::vector<uint64_t> recorded = list_replaced_items();
+  std::vector<uint64_t> added_hashes;
+  for (const auto list : {&ChangeLog::replaced_file_items, &ChangeLog::replaced_edit_items}) {
+    // Newest first, and only up to the size after an eviction, so that evicted hashes displace no later ones.
+    const size_t size_max = (kReplacedHashCountMax - kEvictedHashCount) * sizeof(uint64_t);
+    const ByteView earlier_list = earlier.*list;
+    for (size_t end = earlier_list.size(); end >= sizeof(uint64_t) && (this->*list).size() < size_max;
+         end -= sizeof(uint64_t)) {
+      const auto hash = ByteReader(earlier_list.subspan(end - sizeof(uint64_t))).read<uint64_t>();
+      if (std::ranges::binary_search(recorded, hash)) continue;
+      add_replaced_item(hash, {.is_edit = list == &ChangeLog::replaced_edit_items});
+      added_hashes.push_back(hash);
+    }
+  }
+  for (const uint64_t hash : added_hashes)
+    restored_versions_by_hash[hash] = earlier.get_restored_version(hash, version);
+}
+
+uint64_t ChangeLog::get_restored_version(uint64_t hash, uint64_t default_version) const {
+  const auto entry = restored_versions_by_hash.find(hash);
+  return entry == restored_versions_by_hash.end() ? default_version : entry->second;
 }
 
 bool ChangeLog::is_restored_edit_before(uint64_t hash, uint64_t version) const {
@@ -282,7 +310,7 @@ ChangeLog make_initial_log(const Spec& file) {
   log.start_policy(file.version);
   log.has_unknown_origins = file.replaced_items.is_incomplete;
   if (file.replaced_items.unrecorded_version > 1 || !log.has_unknown_origins)
-    log.unrecorded_version = std::min(file.replaced_items.unrecorded_version, file.version);
+    log.unrecorded_version = std::max<uint64_t>(std::min(file.replaced_items.unrecorded_version, file.version), 1);
   log.renames = file.replaced_items.renames;
   const std::vector<uint64_t>& hashes = file.replaced_items.hashes;
   for (size_t index = 0; index < hashes.size(); ++index) {

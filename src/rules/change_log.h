@@ -65,6 +65,11 @@ struct ChangeLog {
   /// Records that a rollback to `version`, whose log was `earlier`, has restored the edits of `hashes`, and of the
   /// hashes that earlier rollbacks restored from that version or an older one.
   void record_restored_edits(std::vector<uint64_t> hashes, uint64_t version, const ChangeLog& earlier);
+  /// Completes a rollback to `version`, whose log was `earlier`. Records again the hashes of `earlier` that pushes have
+  /// removed since, and removes those that only a rollback to an older version had recorded again.
+  void restore_replaced_items(uint64_t version, const ChangeLog& earlier);
+  /// Returns the version from which a rollback has restored the edit of `hash`, or else `default_version`.
+  uint64_t get_restored_version(uint64_t hash, uint64_t default_version) const;
   /// Returns whether a rollback has restored the edit of `hash` from `version` or an older one.
   bool is_restored_edit_before(uint64_t hash, uint64_t version) const;
   /// Records each of the unlisted `identities` as removed by an edit, unless it already counts as such.

@@ -31,8 +31,8 @@ struct Push {
   /// The file derives from `rules show` of a set with unknown origins, so it also lists the servers of unrecorded
   /// edits.
   bool has_unknown_origins = false;
-  /// Of any copy of `rules show`: the ChangeLog::unrecorded_version of its set, or 1 if it states none.
-  uint64_t unrecorded_version = 1;
+  /// Of any copy of `rules show`: the ChangeLog::unrecorded_version of its set, or 0 if it states none.
+  uint64_t unrecorded_version = 0;
 };
 
 /// A `server` is an address or the unique name of a listed server. In a block, empty means all servers.

@@ -157,8 +157,8 @@ std::string format_edited_items(const Spec& spec) {
     return fmt::format("{}:{}", rename.former_identity, rename.latest_identity);
   };
   const ReplacedItems& replaced = spec.replaced_items;
-  const bool has_unrecorded_version = replaced.unrecorded_version > 1;
-  const bool is_incomplete = replaced.is_incomplete && (has_unrecorded_version || !spec.servers.empty());
+  const bool has_unrecorded_version = replaced.unrecorded_version != 0;
+  const bool is_incomplete = replaced.is_incomplete && (replaced.unrecorded_version > 1 || !spec.servers.empty());
   const std::string text =
       (is_incomplete ? "incomplete = true\n" : "") +
       (has_unrecorded_version ? fmt::format("unrecorded_version = {}\n", replaced.unrecorded_version) : "") +

@@ -155,7 +155,7 @@ bool is_rollback_to_predecessor(const ChangeLog& log, const Push& push) {
 
 /// Returns whether `push` is a copy of `rules show` that is not known to contain the last unrecorded edit.
 bool is_outdated_copy(const ChangeLog& log, const Push& push) {
-  const bool is_copy = push.has_unknown_origins || push.unrecorded_version > 1;
+  const bool is_copy = push.has_unknown_origins || push.unrecorded_version != 0;
   return is_copy && log.unrecorded_version > 1 && push.unrecorded_version != log.unrecorded_version;
 }
 
@@ -172,7 +172,7 @@ bool may_predate_unrecorded_edits(const ChangeLog& log, const Push& push) {
 /// it lacks then need no mark, because every later change that may predate them keeps them too.
 bool keeps_unrecorded_edit_checks(const ChangeLog& log, const Push& push, uint64_t file_version) {
   if (push.is_rollback) return decode_change_log(push.encoded_log, file_version).has_unknown_origins;
-  return push.has_unknown_origins && is_outdated_copy(log, push);
+  return is_outdated_copy(log, push);
 }
 
 /// Prepares a rollback to `version`, whose items are `restored_items`. An edit that an earlier rollback restored, and
@@ -191,6 +191,18 @@ void prepare_rollback(uint64_t version, std::vector<Item>& current, std::vector<
 
 bool may_lack_unrecorded_edits(const ChangeLog& log, const Push& push) {
   return log.unrecorded_version > 1 && may_predate_unrecorded_edits(log, push);
+}
+
+void update_unknown_origins(const Push& push, const ChangeLog& restored_log, ChangeLog& log) {
+  if (!push.is_rollback) {
+    log.has_unknown_origins &= push.has_unknown_origins || is_outdated_copy(log, push);
+    log.was_copy_pushed = log.has_unknown_origins;
+  } else if (push.server_choice != ServerChoice::kKeep) {  // Otherwise it compares the servers with no file.
+    // Such a rollback counts as an outdated copy, after which a new one can remove the servers that it kept.
+    log.was_copy_pushed =
+        restored_log.was_copy_pushed || (restored_log.has_unknown_origins && may_undo_unrecorded_edits(log, push));
+    log.has_unknown_origins = restored_log.has_unknown_origins;
+  }
 }
 
 bool may_undo_unrecorded_edits(const ChangeLog& log, const Push& push) {
@@ -223,6 +235,13 @@ Spec merge_push(Spec current, const ChangeLog& log, Spec file, const Push& push,
   if (push.is_rollback) {
     std::erase_if(replaced_hashes, [&](uint64_t hash) { return log.is_restored_edit_before(hash, file_version); });
     if (push.server_choice != ServerChoice::kKeep) prepare_rollback(file_version, current.servers, file.servers);
+    // The restored version has its own marks of `--servers keep`. If it is older than the last unrecorded edit, the
+    // current marks may be the only protection of such edits.
+    if (push.server_choice != ServerChoice::kKeep && file_version >= log.unrecorded_version) {
+      for (Server& server : current.servers) {
+        if (server.origin.is_set_by_push) server.origin = {};
+      }
+    }
     prepare_rollback(file_version, current.rules, file.rules);
     prepare_rollback(file_version, current.modes, file.modes);
   }

@@ -21,6 +21,8 @@ Spec merge_push(Spec current, const ChangeLog& log, Spec file, const Push& push,
 
 /// Returns whether the file or the restored version of `push` may lack edits that release 0.1.0 made.
 bool may_lack_unrecorded_edits(const ChangeLog& log, const Push& push);
+/// Sets ChangeLog::has_unknown_origins and was_copy_pushed of `log` to their values after `push`.
+void update_unknown_origins(const Push& push, const ChangeLog& restored_log, ChangeLog& log);
 /// Returns whether merge_push cannot tell a server that the file changes from one that an edit has changed.
 bool may_undo_unrecorded_edits(const ChangeLog& log, const Push& push);
 /// Returns those of `servers` that `spec` does not list with the same settings.

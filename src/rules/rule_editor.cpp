@@ -241,6 +241,8 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
   if (push.is_rollback) log_.record_restored_edits(displaced_hashes, file_version, restored_log);
   std::erase_if(displaced_hashes, [&](uint64_t hash) { return std::ranges::binary_search(restored_hashes, hash); });
   log_.remove_replaced_items(std::move(displaced_hashes));
+  if (push.is_rollback && push.server_choice != ServerChoice::kKeep)
+    log_.restore_replaced_items(file_version, restored_log);
   log_.record_renames(spec_.servers, merged.servers);
   if (push.server_choice == ServerChoice::kKeep && may_lack_unrecorded_edits(log_, push)) {
     // No later push may take these for new entries, because they may be the states that unrecorded edits replaced.
@@ -250,13 +252,7 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
     // A repetition must ignore the same servers, even if this push has changed the one that replaced them.
     log_.ensure_removals_recorded(hash_absent_identities(unlisted_servers, merged));
   }
-  if (!push.is_rollback) {
-    log_.has_unknown_origins &= push.has_unknown_origins;
-    log_.was_copy_pushed = log_.has_unknown_origins;
-  } else if (push.server_choice != ServerChoice::kKeep) {  // Otherwise it compares the servers with no file.
-    log_.has_unknown_origins = restored_log.has_unknown_origins;
-    log_.was_copy_pushed = restored_log.was_copy_pushed;
-  }
+  update_unknown_origins(push, restored_log, log_);
   ChangeRecord& record = attempt.record;
   const std::vector<Change> changes = diff_specs(spec_, merged);
   record.version = std::max(record.version, file_version);

@@ -119,7 +119,7 @@ struct ServerRename {
 struct ReplacedItems {
   std::vector<uint64_t> hashes;
   bool is_incomplete = false;       ///< See ChangeLog::has_unknown_origins.
-  uint64_t unrecorded_version = 1;  ///< See ChangeLog::unrecorded_version.
+  uint64_t unrecorded_version = 0;  ///< See ChangeLog::unrecorded_version. 0 if the file states none.
   std::vector<ServerRename> renames;
 
   bool operator==(const ReplacedItems& /*other*/) const { return true; }

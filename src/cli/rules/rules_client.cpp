@@ -81,7 +81,7 @@ const AdminClient& RulesClient::select_node() {
 
 HttpQuery RulesClient::make_push_query(const rules::Spec& spec) {
   const rules::ReplacedItems& items = spec.replaced_items;
-  if ((!items.is_incomplete && items.unrecorded_version <= 1) || !has_editor()) return {};
+  if ((!items.is_incomplete && items.unrecorded_version == 0) || !has_editor()) return {};
   return {{"incomplete", items.is_incomplete ? "1" : "0"},
           {"unrecorded_version", std::to_string(items.unrecorded_version)}};
 }

@@ -204,7 +204,7 @@ TEST_F(EditRecordTest, NewCopyRemovesAServerThatACopyWithKnownOriginsKept) {
   editor = RuleEditor(make_spec(4, {alice, bob}), {});
   ASSERT_EQ(apply_operation(Push{.encoded_spec = encode(make_spec(5, {alice})), .unrecorded_version = 2}).error, "");
   ASSERT_EQ(push_copy({alice}), "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_servers(), ElementsAre(alice)), "which has 2 elements");
+  EXPECT_THAT(get_servers(), ElementsAre(alice));
 }
 
 TEST_F(EditRecordTest, NewCopyRemovesAServerThatARollbackKept) {
@@ -212,7 +212,7 @@ TEST_F(EditRecordTest, NewCopyRemovesAServerThatARollbackKept) {
   ASSERT_EQ(push_copy({alice, bob}), "");
   ASSERT_EQ(apply_operation(Push{.encoded_spec = encode(make_spec(1, {})), .is_rollback = true}).error, "");
   ASSERT_EQ(push_copy({alice}), "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_servers(), ElementsAre(alice)), "which has 2 elements");
+  EXPECT_THAT(get_servers(), ElementsAre(alice));
 }
 
 TEST_F(EditRecordTest, UndoneRollbackToAnUnrecordedVersionMarksNoServer) {
@@ -401,7 +401,7 @@ TEST_F(EditRecordTest, RollbackPastAPushThatKeptTheServersRestoresThem) {
   ASSERT_EQ(push_servers({make_server(1, "alice", 2), bob}), "");
   ASSERT_EQ(apply_operation(Push{encode(make_spec(3, {})), ServerChoice::kKeep}).error, "");
   ASSERT_EQ(apply_operation(rollback).error, "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_servers(), ElementsAre(alice)), "which has 2 elements");
+  EXPECT_THAT(get_servers(), ElementsAre(alice));
 }
 
 TEST_F(EditRecordTest, RollbackRestoresTheRecordOfARemovalAfterTwoPushes) {
@@ -412,7 +412,42 @@ TEST_F(EditRecordTest, RollbackRestoresTheRecordOfARemovalAfterTwoPushes) {
   ASSERT_EQ(apply_operation(rollback).error, "");
   ASSERT_THAT(get_servers(), IsEmpty());
   ASSERT_EQ(push_servers({alice}), "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_servers(), IsEmpty()), "whose size is 1");
+  EXPECT_THAT(get_servers(), IsEmpty());
+}
+
+TEST_F(EditRecordTest, UndoneRollbackEndsTheRecordThatItRestored) {
+  start_cluster({alice});
+  remove_server("alice");
+  const Push rollback = make_rollback();
+  ASSERT_EQ(push_servers({make_server(1, "alice", 2)}), "");
+  ASSERT_EQ(push_servers({}), "");
+  const Push undo = make_rollback();
+  ASSERT_EQ(apply_operation(rollback).error, "");
+  const RuleEditor after_rollback = editor;
+  ASSERT_EQ(push_servers({alice}), "");
+  EXPECT_THAT(get_servers(), IsEmpty());
+
+  editor = after_rollback;
+  ASSERT_EQ(apply_operation(undo).error, "");
+  ASSERT_EQ(push_servers({alice}), "");
+  EXPECT_THAT(get_servers(), ElementsAre(alice));
+}
+
+TEST_F(EditRecordTest, RollbackPastAPushThatKeptTheServersKeepsEdits) {
+  const Server carol = make_server(3, "carol", 1);
+  editor = RuleEditor(make_spec(3, {alice}), {});  // Release 0.1.0 added alice.
+  const Push rollback = make_rollback();
+  ASSERT_EQ(push_copy({alice, bob, carol}), "");
+  ASSERT_EQ(apply_operation(Push{encode(make_spec(5, {})), ServerChoice::kKeep}).error, "");
+  put_servers({carol});
+  const RuleEditor after_edit = editor;
+  ASSERT_EQ(apply_operation(Push{.encoded_spec = encode(make_spec(1, {})), .is_rollback = true}).error, "");
+  EXPECT_THAT(get_servers(), ElementsAre(alice, bob, carol));
+
+  editor = after_edit;
+  ASSERT_EQ(apply_operation(rollback).error, "");
+  ASSERT_EQ(push_servers({}), "");
+  EXPECT_THAT(get_servers(), ElementsAre(alice, carol));
 }
 
 TEST_F(EditRecordTest, CopyFromBeforeAFirstDowngradeUndoesNoUnrecordedEdit) {
@@ -425,7 +460,7 @@ TEST_F(EditRecordTest, CopyFromBeforeAFirstDowngradeUndoesNoUnrecordedEdit) {
   const ChangeResult result = apply_operation(Push{.encoded_spec = encode(copy),
                                                    .has_unknown_origins = copy.replaced_items.is_incomplete,
                                                    .unrecorded_version = copy.replaced_items.unrecorded_version});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result.error, HasSubstr("--servers keep")), "Actual: \"\"");
+  EXPECT_THAT(result.error, HasSubstr("--servers keep"));
 }
 
 TEST_F(EditRecordTest, FirstAttemptOfAnEditSurvivesAChangeWithoutALog) {

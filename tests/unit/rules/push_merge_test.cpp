@@ -258,6 +258,7 @@ TEST(PushMerge, ChainsOfRollbacksMatchTheModel) {
           ASSERT_TRUE(!actual || actual->origin.is_edit == expected->origin.is_edit);
           if (!is_kept) after.edit_versions[index] = restored.edit_versions[index];
           if (previous && actual != previous) after.has_removal_record[index] &= restored.has_removal_record[index];
+          if (!is_kept) after.has_removal_record[index] |= restored.has_removal_record[index];
         }
       }
       history.push_back(std::move(after));
@@ -305,7 +306,7 @@ TEST(PushMerge, NoOlderVersionUndoesAnUnrecordedEditUnconfirmed) {
         // A rollback to version 5 may undo the last change entirely, and version 1 is shown as a plain file.
         const RuleEditor& older = released_versions[kind == 4 ? random() % 4 : 1 + random() % 4];
         Push push = kind == 4 ? make_rollback(older) : make_copy_push(older.get_spec(), before.version + 1);
-        if (kind == 6) push.unrecorded_version = 1;  // Release 0.1.0 printed the copy.
+        if (kind == 6) push.unrecorded_version = 0;  // Release 0.1.0 printed the copy.
         const RuleEditor previous = editor;
         apply_change(editor, push);
         ASSERT_TRUE(list_missing_servers(before.servers, editor.get_spec()).empty());
