@@ -31,6 +31,7 @@ void RequestClient::start(Operation operation, Duration timeout, Callback callba
                     .callback = std::move(callback),
                     .rule_set = std::move(rule_set),
                     .is_cancelled = std::move(is_cancelled),
+                    .stored_rule_version = store_.get_state().stored_rules.version,
                     .send_time = clock_.get_now() - kResendInterval});
 }
 
@@ -91,10 +92,12 @@ std::string RequestClient::describe_timeout(const Call& call) const {
   if (const ReplicatedState& state = store_.get_state();
       call.rule_set && (state.has_accepted(call.request.token) ||
                         (view_.find_primary() && state.stored_rules.version > state.active_rules.version))) {
+    const bool is_earlier_set = state.stored_rules.version == call.stored_rule_version;
     return fmt::format(
-        "rule set {} was accepted but is not active yet: it needs two voters, and the third or most filters, to "
-        "store it; check `seawall status` and the nodes' disks",
-        state.stored_rules.version);
+        "{}rule set {} {} is not active yet: it needs two voters, and the third or most filters, to store it; check "
+        "`seawall status` and the nodes' disks",
+        is_earlier_set ? "this change has no result, because " : "", state.stored_rules.version,
+        is_earlier_set ? "from an earlier request" : "was accepted but");
   }
   return "no primary answered: the cluster needs two voting trackers; check `seawall status` and try again";
 }

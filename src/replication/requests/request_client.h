@@ -31,6 +31,7 @@ class RequestClient {
     Callback callback;
     std::optional<RuleSet> rule_set;
     std::function<bool()> is_cancelled;
+    uint64_t stored_rule_version = 0;  ///< Of the log when the call started.
     Instant send_time = kNever;
     Instant first_send_time = kNever;
     View first_view;

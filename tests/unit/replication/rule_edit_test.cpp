@@ -155,6 +155,16 @@ TEST(RuleEdits, OperatorEndsTheWaitForASetThatVotersCannotStore) {
   EXPECT_TRUE(cluster.run_until([&] { return cluster.are_all_ready(); }));
 }
 
+TEST(RuleEdits, TimeoutMessageIdentifiesAnEarlierPendingSet) {
+  TestCluster cluster(3, 2);
+  cluster.start_all();
+  for (const NodeId voter : {0, 1, 2}) cluster.get_node(voter).rule_store_delay = 1h;
+  EXPECT_THAT(cluster.wait_for_result(start_edit(cluster, 3, 1)).message, testing::HasSubstr("2 was accepted"));
+  // Like a push with the pending set's number, a repeated edit makes no version.
+  EXPECT_THAT(cluster.wait_for_result(start_edit(cluster, 3, 1)).message,
+              testing::HasSubstr("2 from an earlier request"));
+}
+
 TEST(RulePushes, LostSetBlocksNoLaterCompareAndSwap) {
   for (Duration delay{}; delay < 25ms; delay += 1ms) {
     TestCluster cluster(3, 2);
