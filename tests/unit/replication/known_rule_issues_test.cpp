@@ -41,30 +41,5 @@ TEST(KnownRuleIssues, FilterWithAnEmptyDiskRunsNoOlderRulesWhileEveryHolderIsCut
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(runs_older_rules), "runs_older_rules");
 }
 
-TEST(KnownRuleIssues, DiskFromBeforeARestoreUndoesNoEdit) {
-  TestCluster cluster{3, 2};
-  const auto run_edit = [&](uint8_t value) {
-    const RequestResult result = cluster.run_request(3, [&](Replica& replica, RequestId id, Instant now) {
-      replica.edit_rules(id, std::make_shared<const Bytes>(1, value), now);
-    });
-    ASSERT_EQ(result.outcome, RequestOutcome::kSucceeded);
-  };
-  cluster.start_all();
-  cluster.start_node(cluster.get_primary());  // Raises the view.
-  for (const uint8_t value : {1, 2}) run_edit(value);
-  const RuleSet old_disk_rules = cluster.get_node(4).running_rules;
-
-  cluster.nodes.clear();
-  for (NodeId id = 0; id < 4; ++id) cluster.start_node(id);
-  cluster.run_for(1s);
-  ASSERT_EQ(cluster.run_request(0, &Replica::force_recovery).outcome, RequestOutcome::kSucceeded);
-  run_edit(3);
-  cluster.options.stored_rules = old_disk_rules;
-  cluster.start_node(4);
-  cluster.run_for(5s);
-  const Bytes& running_content = *cluster.get_node(3).running_rules.content;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(running_content.back(), 3), "running_content");
-}
-
 }  // namespace
 }  // namespace seawall::replication

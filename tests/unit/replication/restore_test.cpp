@@ -1,0 +1,88 @@
+// One machine is off while the others are restored from empty disks, and returns with its old disk.
+
+#include <gmock/gmock.h>
+
+#include "tests/unit/replication/test_cluster.h"
+
+namespace seawall::replication {
+namespace {
+
+/// The parameter is the node that is off: a voter with an image, or a filter.
+class RestoreTest : public testing::TestWithParam<NodeId> {
+ protected:
+  struct Disk {
+    RuleSet rules;
+    std::vector<SharedBytes> image;
+  };
+
+  void SetUp() override {
+    cluster.start_all();
+    cluster.start_node(cluster.get_primary());  // Raises the view.
+    for (const uint8_t value : {1, 2, 3}) run_edit(value);
+    cluster.run_for(5s);
+    old_disk = read_disk(GetParam());
+
+    cluster.nodes.clear();
+    for (const RosterEntry& node : cluster.options.roster.nodes) {
+      if (node.id != GetParam()) cluster.start_node(node.id);
+    }
+    cluster.run_for(1s);
+    ASSERT_EQ(cluster.run_request(0, &Replica::force_recovery).outcome, RequestOutcome::kSucceeded);
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.are_all_ready(); }));
+  }
+  void run_edit(uint8_t value) {
+    const RequestResult result = cluster.run_request(3, [&](Replica& replica, RequestId id, Instant now) {
+      replica.edit_rules(id, std::make_shared<const Bytes>(1, value), now);
+    });
+    ASSERT_EQ(result.outcome, RequestOutcome::kSucceeded);
+  }
+  Disk read_disk(NodeId id) {
+    const TestNode& node = cluster.get_node(id);
+    return {node.running_rules, id < kVoterCount ? node.get_image() : std::vector<SharedBytes>{}};
+  }
+  void start_from_disk(NodeId id, const Disk& disk) {
+    cluster.options.stored_rules = disk.rules;
+    TestNode& node = cluster.start_node(id);
+    for (const SharedBytes& record : disk.image) ASSERT_TRUE(node.replica.restore_record(*record));
+  }
+  void expect_content_everywhere(const Bytes& expected) {
+    cluster.run_for(5s);
+    EXPECT_TRUE(cluster.are_all_ready());
+    for (const auto& [id, node] : cluster.nodes) {
+      ASSERT_NE(node->running_rules.content, nullptr) << id;
+      EXPECT_EQ(*node->running_rules.content, expected) << id;
+    }
+  }
+
+  static constexpr NodeId kVoterCount = 3;
+  TestCluster cluster{kVoterCount, 2};
+  Disk old_disk;
+};
+
+TEST_P(RestoreTest, DiskFromBeforeARestoreUndoesNoEdit) {
+  run_edit(4);
+  start_from_disk(GetParam(), old_disk);
+  expect_content_everywhere({0, 4});
+}
+
+TEST_P(RestoreTest, DiskFromBeforeARestoreUndoesNoEditAndNoSessionAtAPowerCycle) {
+  run_edit(4);
+  ASSERT_EQ(cluster.insert_sessions(5, ProofLevel::kStrong), 5);
+  cluster.run_for(1s);
+  std::map<NodeId, Disk> disks{{GetParam(), old_disk}};
+  for (const auto& [id, node] : cluster.nodes) disks[id] = read_disk(id);
+  cluster.nodes.clear();
+  for (const auto& [id, disk] : disks) start_from_disk(id, disk);
+  expect_content_everywhere({0, 4});
+  EXPECT_EQ(cluster.get_node(3).get_status().counts.total, 5);
+}
+
+TEST_P(RestoreTest, NewerDiskReplacesAnUnchangedBackup) {
+  start_from_disk(GetParam(), old_disk);
+  expect_content_everywhere({0, 1, 2, 3});
+}
+
+INSTANTIATE_TEST_SUITE_P(VoterAndFilter, RestoreTest, testing::Values(2, 4));
+
+}  // namespace
+}  // namespace seawall::replication
