@@ -16,6 +16,8 @@ verified. A filter leaves only a `next_hop` that was verified and then returns n
 nothing moves.
 
 **Cost:** The fault still loses 120 ms of traffic plus 30 ms per protected prefix. The other router is verified only for the first prefix, and its mirror is not.
+With two prefixes, each of three faults lost about 0.2 s, and the return nothing. After only 2 s without carrier, the return lost 0.5 s, probably while
+`next_hop` waited to repeat its ARP request.
 
 **Still open:** A filter that starts during the fault, or whose routers do not verify probes, cannot tell it from a working `next_hop` whose probes are
 dropped. Moving then could lose traffic without a fault.
