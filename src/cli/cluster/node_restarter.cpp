@@ -20,6 +20,7 @@ using Seconds = std::chrono::duration<double>;
 /// A process that does not answer gets this long to exit after each of SIGTERM and SIGKILL.
 constexpr std::chrono::seconds kTerminationTimeout{8};
 constexpr std::chrono::milliseconds kPollInterval{20};
+constexpr int kDrainAttemptCountMax = 5;
 
 /// After a failed step, a node that still runs its old process must neither stay drained nor stop later.
 void resume_if_drained(const NodeControl& control) {
@@ -29,6 +30,33 @@ void resume_if_drained(const NodeControl& control) {
   } catch (const Error& error) {
     print_progress(fmt::format("  the node could not be returned to service: {}", error.what()));
   }
+}
+
+/// Returns false if `send_request` fails and the process that had `status` has ended.
+bool try_request(const NodeControl& control, const json& status, const std::function<void()>& send_request) {
+  try {
+    send_request();
+    return true;
+  } catch (const Error&) {
+    const auto later = control.find_status(/*must_authenticate=*/true);
+    if (later && !has_process_exited(status, *later)) throw;
+    return false;
+  }
+}
+
+/// Drains the node, or its successor if it crashes meanwhile. Returns the status from before the drain, or nothing if
+/// no process answers.
+std::optional<json> drain_process(const NodeControl& control, std::optional<json> status, bool is_forced) {
+  for (int attempt_count = 1; status && !try_request(control, *status, [&] { control.drain_node(is_forced); });
+       ++attempt_count) {
+    throw_if_interrupted();
+    if (attempt_count == kDrainAttemptCountMax) {
+      throw Error("{} exited during each of {} drains; read its log", status->at("name").get<std::string>(),
+                  attempt_count);
+    }
+    status = control.find_status(/*must_authenticate=*/true);
+  }
+  return status;
 }
 
 /// Returns the process that `seawall up` has started for the node. It is recognized by its log file, or, if its
@@ -62,9 +90,9 @@ std::optional<pid_t> find_node_process(const ClusterDirectory& directory, const 
 void NodeRestarter::restart_node(const NodeConfig& node, const NodeControl& control, const UpgradeStep& step,
                                  bool is_forced) const {
   throw_if_interrupted();
-  const auto old_status = control.find_status(/*must_authenticate=*/true);
+  auto old_status = control.find_status(/*must_authenticate=*/true);
   try {
-    if (old_status) control.drain_node(is_forced);
+    old_status = drain_process(control, std::move(old_status), is_forced);
     throw_if_interrupted();
     print_progress(old_status ? "  drained; restarting" : "  unreachable; restarting");
     const Instant restart_instant = read_clock();
@@ -72,7 +100,11 @@ void NodeRestarter::restart_node(const NodeConfig& node, const NodeControl& cont
       run_restart_command(node, old_status ? old_status->at("state") : "unreachable");
     } else {
       if (!step.binary.empty()) select_binary(directory_.get_run_directory() / (node.name + ".binary"), step.binary);
-      old_status ? control.stop_node() : request_termination(node);
+      if (old_status) {
+        try_request(control, *old_status, [&] { control.stop_node(); });
+      } else {
+        request_termination(node);
+      }
     }
     // The pid alone does not suffice: the old one may be unknown, and a container reuses it.
     const json status = control.wait_for_status(timeout_, [&](const json& candidate) {
@@ -114,6 +146,11 @@ void NodeRestarter::request_termination(const NodeConfig& node) const {
     while (is_running() && read_clock() < deadline) std::this_thread::sleep_for(kPollInterval);
   }
   replace_file(directory_.get_run_directory() / (node.name + ".restart"), "");
+}
+
+bool has_process_exited(const json& status, const json& later_status) {
+  // A container reuses the pid.
+  return later_status.at("pid") != status.at("pid") || later_status.at("uptime_seconds") < status.at("uptime_seconds");
 }
 
 void select_binary(const fs::path& link, const std::string& binary) {

@@ -29,4 +29,7 @@ class NodeRestarter {
 /// Points `link`, from which `seawall up` starts nodes, at `binary`.
 void select_binary(const std::filesystem::path& link, const std::string& binary);
 
+/// Returns whether the process that reported `status` no longer answers in `later_status` of the same node.
+bool has_process_exited(const nlohmann::json& status, const nlohmann::json& later_status);
+
 }  // namespace seawall

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <map>
+#include <set>
+
 #include "base/file.h"
 #include "cli/cluster/node_restarter.h"
 #include "cli/cluster/shell_command.h"
@@ -23,6 +26,10 @@ constexpr std::chrono::milliseconds kHealthPollInterval{100};
 
 const json& get_status(const json& nodes, const std::string& name) {
   return *std::ranges::find_if(nodes, [&](const json& node) { return node.at("name") == name; });
+}
+
+bool has_status(const json& nodes, const std::string& name) {
+  return std::ranges::any_of(nodes, [&](const json& node) { return node.at("name") == name; });
 }
 
 bool is_ready_peer(const json& node, const json& other) {
@@ -61,6 +68,50 @@ UpgradeStep& choose_next_step(UpgradePlan& plan, const json& nodes) {
     return std::pair{!step.is_due(),
                      step.is_due() && plan.is_rollback && get_status(nodes, step.name).at("state") == "ready"};
   });
+}
+
+/// The crash counts of the nodes that have been upgraded, by name.
+using CrashCounts = std::map<std::string, uint64_t>;
+
+/// A restarted node is ready again within kHealthTimeout, so only its counter shows a crash. A rollback must go on.
+void require_no_new_crash(const UpgradePlan& plan, const json& nodes, CrashCounts& crash_counts) {
+  if (plan.is_rollback) return;
+  for (const json& node : nodes) {
+    const std::string name = node.at("name");
+    const auto step = std::ranges::find(plan.steps, name, &UpgradeStep::name);
+    if (step == plan.steps.end() || step->state != StepState::kDone || !node.contains("counters")) continue;
+    const uint64_t count = node.at("counters").value("consecutive_crashes", uint64_t{0});
+    if (count > crash_counts.try_emplace(name, count).first->second) {
+      throw Error("{} has crashed since it was upgraded; read its log", name);
+    }
+  }
+}
+
+bool has_pending_node_exited(const UpgradePlan& plan, const json& earlier_nodes, const json& nodes) {
+  return std::ranges::any_of(plan.steps, [&](const UpgradeStep& step) {
+    if (step.state != StepState::kPending) return false;
+    const json& earlier = get_status(earlier_nodes, step.name);
+    return !earlier.at("pid").is_null() && has_process_exited(earlier, get_status(nodes, step.name));
+  });
+}
+
+/// A restart command names no build, so the target is unknown. Returns a step whose node has kept a build that another
+/// node has left, or null.
+UpgradeStep* find_step_without_effect(UpgradePlan& plan, const json& nodes) {
+  const auto is_done = [](const UpgradeStep& step) { return step.state == StepState::kDone && step.build.empty(); };
+  const auto has_kept_build = [&](const UpgradeStep& step) {
+    return get_status(nodes, step.name).at("build") == step.previous_build;
+  };
+  std::set<std::string> replaced_builds;
+  for (const UpgradeStep& step : plan.steps) {
+    if (is_done(step) && has_status(nodes, step.name) && !has_kept_build(step))
+      replaced_builds.insert(step.previous_build);
+  }
+  const auto step = std::ranges::find_if(plan.steps, [&](const UpgradeStep& candidate) {
+    return is_done(candidate) && replaced_builds.contains(candidate.previous_build) &&
+           has_status(nodes, candidate.name) && has_kept_build(candidate);
+  });
+  return step == plan.steps.end() ? nullptr : &*step;
 }
 
 std::string describe_target(const UpgradeStep& step) {
@@ -137,27 +188,52 @@ void RollingUpgrade::require_restart_method(const UpgradePlan& plan) const {
 
 void RollingUpgrade::run_plan(UpgradePlan& plan) const {
   save_upgrade_plan(get_plan_path(), plan);  // Whatever fails below, --resume must continue this plan.
-  const json initial_nodes = run_with_progress("asking the nodes", [&] { return fetch_nodes(); });
+  for (size_t attempt_count = 1;; ++attempt_count) {
+    const json initial_nodes = run_with_progress("asking the nodes", [&] { return fetch_nodes(); });
+    try {
+      run_steps(plan, initial_nodes);
+      return;
+    } catch (const Error& error) {
+      if (!plan.is_rollback || attempt_count > plan.steps.size()) throw;
+      throw_if_interrupted();
+      if (!has_pending_node_exited(plan, initial_nodes, fetch_nodes())) throw;
+      print_progress(fmt::format("a node has exited, so the rollback starts over after this error: {}", error.what()));
+    }
+  }
+}
+
+void RollingUpgrade::run_steps(UpgradePlan& plan, const json& initial_nodes) const {
   reconcile_plan(plan, initial_nodes);
   save_upgrade_plan(get_plan_path(), plan);
   require_restart_method(plan);
   require_readable_stored_rules(plan, initial_nodes);
   if (plan.is_rollback) restore_failed_nodes(plan);
+  CrashCounts crash_counts;
   while (!plan.is_finished()) {
     json nodes = run_with_progress("asking the nodes", [&] { return fetch_nodes(); });
+    require_no_new_crash(plan, nodes, crash_counts);
     UpgradeStep& step = choose_next_step(plan, nodes);
     const json node = get_status(nodes, step.name);
     // Restarting a node that routers do not use costs no capacity, and may be what repairs the cluster.
     if (plan.is_rollback ? node.at("state") == "ready" : !is_out_of_service(node)) {
       nodes = require_healthy_cluster(step.name);
+      require_no_new_crash(plan, nodes, crash_counts);
       require_readable_rules(step);
     }
     start_step(plan, step, nodes, policy_.is_forced && needs_force(nodes, node));
     finish_step(plan, step);
   }
-  reconcile_plan(plan, require_healthy_cluster());
+  const json final_nodes = require_healthy_cluster();
+  require_no_new_crash(plan, final_nodes, crash_counts);
+  reconcile_plan(plan, final_nodes);
   if (const auto step = std::ranges::find_if(plan.steps, &UpgradeStep::is_due); step != plan.steps.end()) {
     throw Error("{} no longer runs build {}; check what starts it", step->name, step->build);
+  }
+  if (UpgradeStep* step = find_step_without_effect(plan, final_nodes)) {
+    step->state = StepState::kStarted;
+    save_upgrade_plan(get_plan_path(), plan);
+    throw Error("{} still runs build {}, which other nodes have left; check the restart command on its machine",
+                step->name, step->previous_build);
   }
   plan.is_final_check_due = false;
   save_upgrade_plan(get_plan_path(), plan);

@@ -36,13 +36,15 @@ class RollingUpgrade {
   void require_restart_method(const UpgradePlan& plan) const;
 
   /// Saves `plan`, runs its unfinished steps and saves it around each. Throws an Error at the first failure, or if in
-  /// the end a node is not ready with its build.
+  /// the end a node is not ready with its build. A rollback starts over if a node that it has yet to restore has
+  /// exited.
   void run_plan(UpgradePlan& plan) const;
 
   std::filesystem::path get_plan_path() const { return directory_.get_run_directory() / "upgrade.json"; }
 
  private:
   nlohmann::json fetch_nodes() const;
+  void run_steps(UpgradePlan& plan, const nlohmann::json& initial_nodes) const;
   void require_readable_stored_rules(const UpgradePlan& plan, const nlohmann::json& nodes) const;
   /// Says why a build that reads only format 1 may not be able to run the cluster's rule set.
   std::optional<std::string> find_format1_problem(const nlohmann::json& nodes) const;

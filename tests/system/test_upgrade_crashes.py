@@ -1,0 +1,79 @@
+"""Nodes crash, or keep their build, during `seawall upgrade`."""
+
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from local_cluster import SEAWALL, LocalCluster, wait_until
+from probe_network import ACK, Network, build_tcp_packet
+from test_drain_faults import get_filter_status
+from test_upgrade import NO_SETTLING, copy_as_another_build, count_builds, get_field
+
+PRINT_PID = 'import json, sys; print(*(n["pid"] for n in json.load(sys.stdin)["nodes"] if n["name"] == sys.argv[1]))'
+
+
+def test_upgrade_stops_if_an_upgraded_node_crashes_and_restarts(cluster: LocalCluster) -> None:
+    old_pids = get_field(cluster, "pid")
+    # The restart of filter-2 also kills the new process of filter-1, which `up` restarts at once.
+    command = f"""cd '{cluster.directory}'
+        get_pid() {{ '{SEAWALL}' status --json | /usr/bin/python3 -c '{PRINT_PID}' "$1"; }}
+        if [ "$SEAWALL_NODE" = filter-2 ]; then kill -KILL "$(get_pid filter-1)"; fi
+        kill "$(get_pid "$SEAWALL_NODE")"
+    """
+    error = cluster.run("upgrade", "--restart-command", command, *NO_SETTLING, expected_exit_code=1).stderr
+    assert "filter-1 has crashed since it was upgraded" in error
+    assert all(pid == old_pids[name] for name, pid in get_field(cluster, "pid").items() if name.startswith("tracker"))
+    cluster.run("upgrade", "--resume", *NO_SETTLING)
+
+
+def test_rollback_continues_if_a_node_crashes_during_its_drain(cluster: LocalCluster, tmp_path: Path) -> None:
+    old_builds = get_field(cluster, "build")
+    cluster.run("upgrade", "--binary", copy_as_another_build(tmp_path / "new"), *NO_SETTLING)
+    network = Network(cluster)
+    network.establish_session(40000)
+    node = cluster.get_nodes()["filter-1"]
+    with ThreadPoolExecutor() as executor:
+        # The packets prolong the drain to 5 s.
+        with network.repeat_packet(node, build_tcp_packet(40000, ACK, 1001, 5001, is_inbound=True)):
+            rollback = executor.submit(cluster.run, "upgrade", "--rollback", *NO_SETTLING)
+            wait_until(lambda: get_filter_status(cluster)["is_draining"])
+            os.kill(node["pid"], signal.SIGKILL)
+        rollback.result()
+    assert get_field(cluster, "build") == old_builds
+
+
+def test_rollback_starts_over_if_a_node_that_it_has_yet_to_restore_fails(cluster: LocalCluster, tmp_path: Path) -> None:
+    old_builds = get_field(cluster, "build")
+    binary = copy_as_another_build(tmp_path / "new")
+    cluster.run("upgrade", "--binary", binary, *NO_SETTLING)
+    pid = cluster.get_nodes()["filter-1"]["pid"]
+    binary.unlink()
+    binary.write_text("#!/bin/sh\nexit 1\n")
+    binary.chmod(0o755)
+    with ThreadPoolExecutor() as executor:
+        rollback = executor.submit(cluster.run, "upgrade", "--rollback", "--settle", 0.5)
+        wait_until(lambda: count_builds(cluster) == 2)
+        os.kill(pid, signal.SIGKILL)
+        rollback.result()
+    assert get_field(cluster, "build") == old_builds
+
+
+def test_upgrade_fails_if_the_restart_command_leaves_one_node_on_its_build(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    for name, pid in get_field(cluster, "pid").items():
+        (tmp_path / name).write_text(str(pid))
+    binary = copy_as_another_build(tmp_path / "new")
+    command = f"""cd '{tmp_path}'
+        if [ ! -e "$SEAWALL_NODE.broken" ]; then ln -sf '{binary}' '{cluster.directory}'/run/"$SEAWALL_NODE".binary; fi
+        kill "$(cat "$SEAWALL_NODE")"
+    """
+    (tmp_path / "filter-2.broken").touch()
+    error = cluster.run("upgrade", "--restart-command", command, *NO_SETTLING, expected_exit_code=1).stderr
+    assert "filter-2 still runs build" in error
+
+    (tmp_path / "filter-2.broken").unlink()
+    (tmp_path / "filter-2").write_text(str(cluster.get_nodes()["filter-2"]["pid"]))
+    cluster.run("upgrade", "--resume", *NO_SETTLING)
+    assert count_builds(cluster) == 1
