@@ -12,6 +12,9 @@ The files' format is unchanged, so this also covers the history of release 0.1.0
 
 **Cost:** Up to ten writes per second instead of one batch. The warning also follows a clean stop of the site.
 
+**Found with it:** On a quiet site, a session got `has_gap` within seconds without any fault. Samples of the clock are up to 5 ticks apart, and over 3
+counted as lost blocks. `HistoryTest.MarksARecordThatSpansARestartOrLostBlocks` has that case.
+
 **Still open:** The last 0.1 s is lost. A write before each session is established would let a slow disk delay sessions, which the manual
 rules out. A buffer in retained memory would cover crashes but not a power loss, and has not been tried.
 

@@ -7,8 +7,8 @@
 namespace seawall::storage {
 namespace {
 
-/// A running tracker samples the clock once per second.
-constexpr int32_t kSampleTickStepMax = 3;
+/// A running tracker samples the clock every 1 to 1.1 s, and a tick lasts at least 250 ms.
+constexpr int32_t kSampleTickStepMax = 5;
 
 /// A packet extends `active_until` by 2 ticks plus at most half of `timeout_ticks`.
 Tick compute_earliest_packet_tick(Tick active_until, int32_t timeout_ticks) {

@@ -79,12 +79,17 @@ HistoryWriter::HistoryWriter(FileSystem& file_system, uint64_t cluster_id, Histo
   }
 }
 
+bool HistoryWriter::needs_new_segment(WallTime time) const {
+  return !encoder_ || segments_.back().size - first_block_size_ >= limits_.size_max / kSegmentsPerLimit ||
+         std::chrono::abs(time - segments_.back().start) >= limits_.retention / kSegmentsPerLimit;
+}
+
 void HistoryWriter::append_block(const HistoryBlock& block) {
+  const bool is_first_block = needs_new_segment(block.time);
   // Unless the append succeeds, encoder_ stays empty.
   std::optional<RecordEncoder> encoder = std::exchange(encoder_, std::nullopt);
   Bytes bytes;
-  if (!encoder || segments_.back().size >= limits_.size_max / kSegmentsPerLimit ||
-      std::chrono::abs(block.time - segments_.back().start) >= limits_.retention / kSegmentsPerLimit) {
+  if (is_first_block) {
     const uint64_t number = segments_.empty() ? 1 : segments_.back().number + 1;
     if (!segments_.empty() && segments_.back().size == 0) {  // A disk that stays full must not collect empty files.
       file_system_.remove_file(segments_.back().name);
@@ -98,6 +103,7 @@ void HistoryWriter::append_block(const HistoryBlock& block) {
   remove_old_segments(block.time, bytes.size());
   file_system_.append_to_file(segments_.back().name, segments_.back().size, bytes);
   segments_.back().size += bytes.size();
+  if (is_first_block) first_block_size_ = bytes.size();
   encoder_ = encoder;
 }
 

@@ -48,6 +48,8 @@ class HistoryWriter {
   /// Throws an Error if the disk fails. The next call then starts a new segment, so a torn record hides nothing.
   void append_block(const HistoryBlock& block);
   void sync_segment();
+  /// Returns whether a block of `time` would be the first of a segment.
+  [[nodiscard]] bool needs_new_segment(WallTime time) const;
 
  private:
   struct Segment {
@@ -63,6 +65,8 @@ class HistoryWriter {
   uint64_t cluster_id_;
   HistoryLimits limits_;
   std::deque<Segment> segments_;
+  /// Of the last segment. It does not count toward the segment's limit, because it may list every timed block.
+  uint64_t first_block_size_ = 0;
   std::optional<RecordEncoder> encoder_;  ///< Of the last segment, while it may be appended to.
 };
 

@@ -55,7 +55,9 @@ def test_history_keeps_a_start_just_before_every_tracker_is_killed(
 ) -> None:
     nodes = cluster.get_nodes()
     mirror_flows(cluster, [("192.0.2.1", 1000)], [b"first", b"second"])
-    wait_until(lambda: json.loads(cluster.send_admin_request("filter-1", "GET", "/v1/status")[1])["session_count"])
+    deadline = time.monotonic() + 30
+    while not json.loads(cluster.send_admin_request("filter-1", "GET", "/v1/status")[1])["session_count"]:
+        assert time.monotonic() < deadline  # The interval of wait_until would give the trackers time to write.
     kill_trackers(cluster, nodes)
     (session,) = cluster.run_json("sessions", "history")["sessions"]
     request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=False, reason="trackers write every 0.1 s"))

@@ -190,6 +190,10 @@ json merge_events(std::span<const json> replies) {
   return merged;
 }
 
+bool is_same_cause(const json& left, const json& right) {
+  return left["description"] == right["description"] && left["server"] == right["server"];
+}
+
 /// A tracker that was down learns of a start or an end late, so of overlapping periods the earliest times hold.
 json merge_causes(std::span<const json> replies) {
   std::vector<json> causes;
@@ -202,7 +206,7 @@ json merge_causes(std::span<const json> replies) {
   std::vector<json> merged;
   for (const json& cause : causes) {
     const auto same = std::ranges::find_if(merged, [&](const json& other) {
-      return other["description"] == cause["description"] && other["server"] == cause["server"] &&
+      return is_same_cause(cause, other) &&
              cause["start"] <= std::max(get_end(other), other["start"].get<int64_t>() + kSkewMilliseconds);
     });
     if (same == merged.end()) {
@@ -236,6 +240,18 @@ json merge_histories(std::span<const json> replies) {
     }
   }
   return merged;
+}
+
+bool has_disputed_cause(std::span<const json> replies) {
+  return std::ranges::any_of(merge_causes(replies), [&](const json& cause) {
+    const auto confirms_cause = [&](const json& other) {
+      return is_same_cause(cause, other) &&
+             std::abs(cause["start"].get<int64_t>() - other["start"].get<int64_t>()) <= kSkewMilliseconds;
+    };
+    return std::ranges::any_of(replies, [&](const json& reply) {
+      return reply.contains("causes") && std::ranges::none_of(reply["causes"], confirms_cause);
+    });
+  });
 }
 
 void limit_sessions(json& history, size_t limit) {

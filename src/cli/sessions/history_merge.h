@@ -10,6 +10,9 @@ namespace seawall {
 /// misses what happens while it is down, and the others fill that in. The `gaps` of the result are those of all.
 nlohmann::json merge_histories(std::span<const nlohmann::json> replies);
 
+/// Returns whether a tracker reports a cause that another lacks, or reports with another start.
+bool has_disputed_cause(std::span<const nlohmann::json> replies);
+
 /// Keeps the latest `limit` sessions of a merged `history`.
 void limit_sessions(nlohmann::json& history, size_t limit);
 
@@ -20,7 +23,7 @@ struct HistoryPeriod {
 
   /// Returns true if a merged `session` lacks the confirmed start or end that would show whether it lies in the period.
   bool is_undecided(const nlohmann::json& session) const;
-  /// Accepts a session or a gap.
+  /// Accepts a session, a cause or a gap.
   bool excludes(const nlohmann::json& session) const;
 };
 

@@ -110,9 +110,10 @@ json fetch_history(const CommonOptions& common, HttpQuery query) {
   report_gaps(history, period);
 
   // A tracker that missed a session's start or end reports it for any period, while the trackers that know better
-  // omit it. Their records then come from a second query without the period.
+  // omit it. Their records then come from a second query without the period. The same holds for causes.
   const auto is_undecided = std::bind_front(&HistoryPeriod::is_undecided, period);
-  if (std::ranges::none_of(history["sessions"], is_undecided)) return history;
+  const bool needs_causes = (period.since || period.until) && has_disputed_cause(replies);
+  if (!needs_causes && std::ranges::none_of(history["sessions"], is_undecided)) return history;
   query.erase("since");
   query.erase("until");
   query["limit"] = std::to_string(std::max(parse_limit({.query = query}), kSecondQueryLimitMin));
@@ -126,6 +127,14 @@ json fetch_history(const CommonOptions& common, HttpQuery query) {
         "a tracker was down, so some sessions may lie outside the period; narrow the search with --client");
   }
   history["sessions"] = std::move(sessions);
+  if (!needs_causes) return history;
+  std::vector<json> causes = merged["causes"];
+  std::erase_if(causes, std::bind_front(&HistoryPeriod::excludes, period));
+  history["causes"] = std::move(causes);
+  if (!second.errors.empty()) {
+    history["warnings"].push_back("the trackers disagree, so some causes may lie outside the period: " +
+                                  second.errors[0]);
+  }
   return history;
 }
 

@@ -1,10 +1,10 @@
 #include "node/history/history_causes.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "rules/codec.h"
 #include "rules/impact.h"
@@ -21,8 +21,10 @@ using rules::Rule;
 using rules::Spec;
 using storage::WallTime;
 
-constexpr const char* kBlockStarted = "block_started";
-constexpr const char* kBlockEnded = "block_ended";
+constexpr std::string_view kStartedSuffix = "_started";
+constexpr std::string_view kEndedSuffix = "_ended";
+constexpr const char* kBlock = "block";
+constexpr const char* kMode = "mode";
 constexpr size_t kExplainedSessionCountMax = 100;
 
 /// The event of such a rule describes it completely, except for its protocols.
@@ -34,12 +36,52 @@ bool is_recorded_block(const Rule& rule) {
                  {match.source.prefixes}, {match.destination.prefixes}, match.protocols, {}, match.destination_ports};
 }
 
-absl::flat_hash_set<std::string> describe_blocks(const Spec& spec) {
-  absl::flat_hash_set<std::string> descriptions;
+/// kBlock or kMode, and the description in its events.
+using Override = std::pair<std::string, std::string>;
+
+struct OverridePeriod {
+  Override item;
+  WallTime start;
+  WallTime end;
+};
+
+std::set<Override> describe_overrides(const Spec& spec) {
+  std::set<Override> overrides;
   for (const Rule& rule : spec.rules) {
-    if (is_recorded_block(rule)) descriptions.insert(rules::format_block_json(rule).dump());
+    if (is_recorded_block(rule)) overrides.emplace(kBlock, rules::format_block_json(rule).dump());
   }
-  return descriptions;
+  for (const rules::ServerMode& entry : spec.modes) {
+    overrides.emplace(kMode,
+                      fmt::format("{} {}", to_string(entry.address), format_enum(entry.mode, rules::kModeNames)));
+  }
+  return overrides;
+}
+
+/// The periods of one override are in ascending order. One that has not ended lasts until WallTime::max().
+std::vector<OverridePeriod> find_override_periods(std::span<const storage::SiteEvent> events) {
+  std::vector<OverridePeriod> periods;
+  std::map<Override, size_t> open_indexes;
+  const auto start_period = [&](const Override& item, WallTime time) {
+    if (open_indexes.try_emplace(item, periods.size()).second) periods.push_back({item, time, WallTime::max()});
+  };
+  for (const storage::SiteEvent& event : events) {
+    if (event.kind == kOverridesListed) {
+      const auto listed = json::parse(event.description).get<std::set<Override>>();
+      for (const auto& [item, index] : open_indexes) {
+        if (!listed.contains(item)) periods[index].end = event.time;
+      }
+      std::erase_if(open_indexes, [&](const auto& entry) { return !listed.contains(entry.first); });
+      for (const Override& item : listed) start_period(item, event.time);
+    }
+    for (const std::string_view kind : {kBlock, kMode}) {
+      if (!event.kind.starts_with(kind)) continue;
+      const Override item(kind, event.description);
+      if (event.kind.ends_with(kStartedSuffix)) start_period(item, event.time);
+      if (!event.kind.ends_with(kEndedSuffix)) continue;
+      if (const auto entry = open_indexes.extract(item)) periods[entry.mapped()].end = event.time;
+    }
+  }
+  return periods;
 }
 
 Rule parse_block(const std::string& description) {
@@ -130,22 +172,24 @@ class CauseFinder {
     }
   }
 
-  void add_timed_blocks() {
-    std::map<std::string, WallTime> start_times;
-    const auto add_block = [&](const std::string& description, WallTime start, WallTime end) {
+  /// Precedes add_rule_set.
+  void add_overrides() {
+    const WallTime now = std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now());
+    for (const auto& [item, start, end] : find_override_periods(query_.events)) {
+      const auto& [kind, description] = item;
+      if (kind == kMode) {
+        const size_t index = description.find(' ');
+        mode_periods_[description.substr(0, index)].push_back(
+            {start, end, parse_enum(description.substr(index + 1), rules::kModeNames)});
+        continue;
+      }
       const Rule rule = parse_block(description);
       const WallTime expiry_time{std::chrono::seconds(rule.expiry_time.value_or(0))};
       // This tracker missed the end if it was down then.
-      const bool is_end_missed = end == WallTime::max() &&
-                                 expiry_time < std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now());
-      add_block_rule({}, rule, start, is_end_missed ? expiry_time : end);
-    };
-    for (const storage::SiteEvent& event : query_.events) {
-      if (event.kind == kBlockStarted) start_times.try_emplace(event.description, event.time);
-      if (event.kind != kBlockEnded) continue;
-      if (const auto entry = start_times.extract(event.description)) add_block(entry.key(), entry.mapped(), event.time);
+      add_block_rule({}, rule, start, end == WallTime::max() && expiry_time < now ? expiry_time : end);
     }
-    for (const auto& [description, start] : start_times) add_block(description, start, WallTime::max());
+    const auto list = std::ranges::find(query_.events, kOverridesListed, &storage::SiteEvent::kind);
+    if (list != query_.events.end()) first_list_time_ = list->time;
   }
 
   void add_rule_set(const rules::RuleSet& rule_set, WallTime start, WallTime end) {
@@ -167,16 +211,8 @@ class CauseFinder {
       const WallTime first =
           std::max<WallTime>(start, std::chrono::floor<std::chrono::seconds>(record.start.value_or(start)));
       const WallTime last = std::min(end, record.end.value_or(end));
-      const std::optional<rules::Mode> mode = rules::find_mode(spec, key.server);
-      if (!mode) {
-        add_cause({"unprotected", server, "the server is outside every protected prefix"}, first, last);
-      } else if (*mode != rules::Mode::kEnforce) {
-        add_cause(
-            {"mode", server, fmt::format("nothing is dropped in the mode {}", format_enum(*mode, rules::kModeNames))},
-            first, last);
-      } else {
-        for (std::string& cap : describe_caps(spec, *rule_set.find_service(key).service, record.entry))
-          add_cause({"limit", server, std::move(cap)}, first, last);
+      for (const ModePeriod& period : split_by_mode(spec, key.server, first, last)) {
+        add_mode_causes(rule_set, record.entry, period);
       }
     }
   }
@@ -186,6 +222,49 @@ class CauseFinder {
  private:
   /// The kind, the server and the description.
   using CauseKey = std::array<std::string, 3>;
+
+  struct ModePeriod {
+    WallTime start;
+    WallTime end;
+    std::optional<rules::Mode> mode;
+  };
+
+  /// The stored sets omit most edits, so their `modes` apply only to the time before the recorded ones.
+  std::vector<ModePeriod> split_by_mode(const Spec& spec, const Address& server, WallTime first, WallTime last) const {
+    std::vector<ModePeriod> periods;
+    if (first < first_list_time_) {
+      periods.push_back({first, std::min(last, first_list_time_), rules::find_mode(spec, server)});
+      if (last <= first_list_time_) return periods;
+      first = first_list_time_;
+    }
+    const std::optional<rules::Mode> prefix_mode = rules::find_prefix_mode(spec, rules::make_host_prefix(server));
+    if (const auto entry = mode_periods_.find(to_string(server)); entry != mode_periods_.end()) {
+      for (const ModePeriod& period : entry->second) {
+        if (period.end <= first || period.start > last) continue;
+        if (first < period.start) periods.push_back({first, period.start, prefix_mode});
+        periods.push_back({std::max(first, period.start), std::min(last, period.end), period.mode});
+        if (period.end >= last) return periods;
+        first = period.end;
+      }
+    }
+    periods.push_back({first, last, prefix_mode});
+    return periods;
+  }
+
+  void add_mode_causes(const rules::RuleSet& rule_set, const SessionEntry& session, const ModePeriod& period) {
+    const auto& [start, end, mode] = period;
+    const std::string server = to_string(Endpoint{session.key.server, session.key.server_port});
+    if (!mode) {
+      add_cause({"unprotected", server, "the server is outside every protected prefix"}, start, end);
+    } else if (*mode != rules::Mode::kEnforce) {
+      add_cause(
+          {"mode", server, fmt::format("nothing is dropped in the mode {}", format_enum(*mode, rules::kModeNames))},
+          start, end);
+    } else if (const rules::CompiledService* service = rule_set.find_service(session.key).service) {
+      for (std::string& cap : describe_caps(rule_set.get_spec(), *service, session))
+        add_cause({"limit", server, std::move(cap)}, start, end);
+    }
+  }
 
   /// A rule that names the client counts even if it kept the client from ever having a session.
   void add_block_rule(const Spec& spec, const Rule& rule, WallTime start, WallTime end) {
@@ -213,11 +292,21 @@ class CauseFinder {
   const CauseQuery& query_;
   std::span<const storage::SessionRecord> records_;
   std::vector<SessionSelector> flows_;
+  /// By the text of the server's address.
+  std::map<std::string, std::vector<ModePeriod>> mode_periods_;
+  WallTime first_list_time_ = WallTime::max();
   json causes_ = json::array();
   std::map<CauseKey, std::pair<size_t, WallTime>> last_periods_;
 };
 
 }  // namespace
+
+storage::SiteEvent make_override_list_event(const Spec& spec, WallTime time) {
+  json overrides = json::array();
+  for (const auto& [kind, description] : describe_overrides(spec))
+    overrides.push_back(json::array({kind, description}));
+  return {time, kOverridesListed, overrides.dump()};
+}
 
 std::vector<storage::SiteEvent> make_rule_events(const Spec* old_spec, const Spec& new_spec, WallTime time) {
   const auto select_policy = [](const Spec& spec) {
@@ -227,17 +316,18 @@ std::vector<storage::SiteEvent> make_rule_events(const Spec* old_spec, const Spe
   if (old_spec != nullptr && select_policy(*old_spec) == select_policy(new_spec)) return {};
   std::vector<storage::SiteEvent> events{
       {time, "rules_activated", fmt::format("rule set {} activated", new_spec.version)}};
-  absl::flat_hash_set<std::string> ended = old_spec != nullptr ? describe_blocks(*old_spec) : describe_blocks({});
-  for (const std::string& description : describe_blocks(new_spec)) {
-    if (ended.erase(description) == 0) events.push_back({time, kBlockStarted, description});
+  std::set<Override> ended = old_spec != nullptr ? describe_overrides(*old_spec) : std::set<Override>();
+  for (const Override& item : describe_overrides(new_spec)) {
+    if (ended.erase(item) == 0) events.push_back({time, item.first + std::string(kStartedSuffix), item.second});
   }
-  for (const std::string& description : ended) events.push_back({time, kBlockEnded, description});
+  for (const auto& [kind, description] : ended) events.push_back({time, kind + std::string(kEndedSuffix), description});
+  if (old_spec == nullptr) events.push_back(make_override_list_event(new_spec, time));
   return events;
 }
 
 json find_causes(const CauseQuery& query, const storage::RuleStore& rule_store) {
   CauseFinder finder(query);
-  finder.add_timed_blocks();
+  finder.add_overrides();
   const std::vector<replication::RuleSet> history = rule_store.list_history();
   const auto get_start = [&](size_t index) { return WallTime(std::chrono::seconds(history[index].push_time)); };
   std::unique_ptr<const rules::RuleSet> compiled;

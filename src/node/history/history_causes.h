@@ -1,5 +1,6 @@
 /// Names the rules and limits that applied to a client in the past. Policies come from the node's stored rule sets.
-/// Timed blocks are too frequent to store a set for each, so a tracker records them as site events.
+/// Overrides, which are timed blocks and servers' modes, are too frequent to store a set for each, so a tracker records
+/// them as site events.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
@@ -11,6 +12,12 @@
 #include "storage/rule_store.h"
 
 namespace seawall {
+
+inline constexpr const char* kOverridesListed = "overrides_listed";
+
+/// Returns an event that lists every override of `spec`. It makes the later events independent of the earlier ones,
+/// which may be deleted or were never recorded.
+storage::SiteEvent make_override_list_event(const rules::Spec& spec, storage::WallTime time);
 
 /// Returns the events for a change from `old_spec`, which is null at a start. Server edits make none.
 std::vector<storage::SiteEvent> make_rule_events(const rules::Spec* old_spec, const rules::Spec& new_spec,

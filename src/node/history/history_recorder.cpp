@@ -114,7 +114,13 @@ void HistoryRecorder::write_pending_blocks(bool is_sync_due) {
   }
   size_t index = 0;
   try {
-    for (; index < blocks.size(); ++index) writer_.append_block(blocks[index]);
+    for (; index < blocks.size(); ++index) {
+      HistoryBlock& block = blocks[index];
+      if (recorded_rules_ && writer_.needs_new_segment(block.time)) {
+        block.events.push_back(make_override_list_event(recorded_rules_->get_spec(), block.time));
+      }
+      writer_.append_block(block);
+    }
     if (!is_sync_due) return;
     writer_.sync_segment();
     is_disk_failing_ = false;

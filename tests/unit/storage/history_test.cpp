@@ -160,8 +160,10 @@ TEST_F(HistoryTest, ReadsTheFixtureOfFormatVersion1) {
 }
 
 TEST_F(HistoryTest, MarksARecordThatSpansARestartOrLostBlocks) {
-  for (const auto& [second, event_kind, has_gap] :
-       {std::tuple{1, "member_lost", false}, {1, "verified", true}, {60, "member_lost", true}}) {
+  for (const auto& [second, event_kind, has_gap] : {std::tuple{1, "member_lost", false},
+                                                    {2, "member_lost", false},
+                                                    {1, "verified", true},
+                                                    {60, "member_lost", true}}) {
     const SessionEntry entry{kKey, {get_tick(0), ProofLevel::kWeak}};
     std::array blocks{make_block(0), make_block(second)};
     encode_entries(std::array{entry}, blocks[0].started_entries);
