@@ -47,15 +47,20 @@ def test_rollback_starts_over_if_a_node_that_it_has_yet_to_restore_fails(cluster
     old_builds = get_field(cluster, "build")
     binary = copy_as_another_build(tmp_path / "new")
     cluster.run("upgrade", "--binary", binary, *NO_SETTLING)
-    pid = cluster.get_nodes()["filter-1"]["pid"]
+    pids = get_field(cluster, "pid")
+    tracker_pids = " ".join(str(pid) for name, pid in pids.items() if name.startswith("tracker"))
     binary.unlink()
     binary.write_text("#!/bin/sh\nexit 1\n")
     binary.chmod(0o755)
-    with ThreadPoolExecutor() as executor:
-        rollback = executor.submit(cluster.run, "upgrade", "--rollback", "--settle", 0.5)
-        wait_until(lambda: count_builds(cluster) == 2)
-        os.kill(pid, signal.SIGKILL)
-        rollback.result()
+    os.kill(pids["filter-1"], signal.SIGKILL)
+    # The trackers fail as filter-1 is restored, so it cannot become ready before them.
+    command = f"""cd '{cluster.directory}'
+        if mkdir trackers-killed; then kill -KILL {tracker_pids}; fi
+        ln -sf '{SEAWALL}' "run/$SEAWALL_NODE.binary"
+        pid=$('{SEAWALL}' status --json | /usr/bin/python3 -c '{PRINT_PID}' "$SEAWALL_NODE")
+        if [ "$pid" = None ]; then touch "run/$SEAWALL_NODE.restart"; else kill "$pid"; fi
+    """
+    cluster.run("upgrade", "--rollback", "--restart-command", command, "--timeout", 10, *NO_SETTLING)
     assert get_field(cluster, "build") == old_builds
 
 
