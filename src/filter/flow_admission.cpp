@@ -417,8 +417,10 @@ bool FlowAdmission::is_heavy(const Packet& packet, const rules::ServerLimits& li
 }
 
 void FlowAdmission::record_first_fragment(const Packet& packet) {
-  state_.flow_cache.locate_flow(hash_pair(packet))
-      .insert_entry({.priority = {Rank::kOverAllowance, kWeightMax}}, cache_time_);
+  const uint64_t pair_hash = hash_pair(packet);
+  state_.flow_cache.locate_flow(pair_hash).insert_entry({.priority = {Rank::kOverAllowance, kWeightMax}}, cache_time_);
+  state_.unrelated_fragment_limiter.refund_tokens(
+      {rules_->find_server(packet.destination).index, pair_hash, filters_in_use_, now_, cache_time_});
 }
 
 void FlowAdmission::raise_fragment_share(Candidate& candidate) {
@@ -440,7 +442,8 @@ Reason FlowAdmission::admit_later_fragment(Candidate& candidate) {
   }
   spender_.select_budget(candidate, TrafficClass::kFragment);
   spender_.add_load(candidate);
-  const bool is_divided_by_demand = rank != Rank::kInvalid && filters_in_use_ > 1 && candidate.rate != 0;
+  if (rank == Rank::kInvalid) return admit_unrelated_fragment(candidate, pair_hash);
+  const bool is_divided_by_demand = filters_in_use_ > 1 && candidate.rate != 0;
   const uint32_t site_rate = candidate.rate;
   const bool is_near_limit = candidate.budget->bucket.total.get_debt(now_) > LimitShares::kNearLimitDebt;
   if (is_divided_by_demand) raise_fragment_share(candidate);
@@ -453,7 +456,18 @@ Reason FlowAdmission::admit_later_fragment(Candidate& candidate) {
       state_.limit_shares.add_sample({key, double{SampleCountdown::kPeriod} / site_rate});
     }
   }
-  return rank == Rank::kInvalid && !is_admission(reason) ? Reason::kUnrelatedFragment : reason;
+  return reason;
+}
+
+Reason FlowAdmission::admit_unrelated_fragment(const Candidate& candidate, uint64_t pair_hash) {
+  UnrelatedFragmentLimiter& limiter = state_.unrelated_fragment_limiter;
+  const UnrelatedFragmentLimiter::Context context{candidate.server.index, pair_hash, filters_in_use_, now_,
+                                                  cache_time_};
+  if (!limiter.has_token(context) || !is_admission(spender_.charge_attempt(candidate, Rank::kInvalid))) {
+    return Reason::kUnrelatedFragment;
+  }
+  limiter.take_token(context);
+  return Reason::kFragment;
 }
 
 [[gnu::noinline]] Reason FlowAdmission::admit_icmp(Candidate& candidate) {

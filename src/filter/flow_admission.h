@@ -91,6 +91,8 @@ class FlowAdmission {
   void record_admission(const Candidate& candidate, Rank rank);
   /// Meters the packet under `hash`. Returns whether that flow or address exceeds the guaranteed rate of `limits`.
   bool is_heavy(const Packet& packet, const rules::ServerLimits& limits, uint64_t hash);
+  /// Decides a later fragment from an unknown address, whose budget is selected.
+  Reason admit_unrelated_fragment(const Candidate& candidate, uint64_t pair_hash);
   Reason admit_icmp(Candidate& candidate);
 
   RefusalCache refusal_cache_;

@@ -45,7 +45,7 @@ class Limiter {
       if (priority.rank == Rank::kVerified || priority.rank == Rank::kUnranked) return discard_charges();
       reserve = &bucket.reserves[static_cast<size_t>(std::min(priority.rank, Rank::kOverAllowance)) - 1];
       if (read_debt(*reserve, cost_max * kReserveDivisor) >
-              compute_tolerance(token_cost * kReserveDivisor, kWeightMax - priority.weight) ||
+              compute_tolerance(token_cost * kReserveDivisor, get_reserve_level(priority, debt, token_cost)) ||
           debt > compute_tolerance(token_cost, kReserveLevel)) {
         return discard_charges();
       }
@@ -123,6 +123,14 @@ class Limiter {
           priority.has_weighted_competitors ? Priority{Rank::kFirstAttempt, 0} : Priority{Rank::kRetry, kWeightMax - 1};
     }
     return std::max(kReserveLevel - 1 - static_cast<int>(priority.rank) * kLevelsPerRank - priority.weight, 0);
+  }
+
+  /// Rank::kOverAllowance shares its reserve with Rank::kInvalid, and leads it by a token, except at kWeightMax.
+  /// The lead needs a `total_debt` at which its token leaves another for Rank::kVerified, which has no reserve.
+  static int get_reserve_level(Priority priority, BucketTime total_debt, BucketTime token_cost) {
+    const bool has_lead = priority.rank == Rank::kOverAllowance && priority.weight != kWeightMax &&
+                          total_debt <= compute_tolerance(token_cost, get_level({Rank::kKnownAddress, 0}));
+    return kWeightMax - priority.weight + (has_lead ? kWeightMax : 0);
   }
 
   /// Even at a low rate, the lowest weight leads the highest by a whole token.

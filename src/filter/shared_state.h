@@ -18,6 +18,7 @@
 #include "filter/rate_meter.h"
 #include "filter/token_bucket.h"
 #include "filter/traffic_class.h"
+#include "filter/unrelated_fragment_limiter.h"
 #include "rules/rule_set.h"
 #include "session/address_index.h"
 #include "session/hint.h"
@@ -92,6 +93,7 @@ struct SharedState {
     rate_meter.prefault_memory();
     fragment_cache.prefault_memory();
     allowed_fragments.prefault_memory();
+    unrelated_fragment_limiter.prefault_memory();
     unused_answers.prefault_memory();
   }
 
@@ -121,6 +123,7 @@ struct SharedState {
   /// The index of the rule that allowed an address's latest first fragment.
   PairCache allowed_fragments{size_t{1} << 14, FlowCache::kProvisionalLifetime};
   static_assert(rules::kRuleCountMax <= PairCache::kValueLimit);
+  UnrelatedFragmentLimiter unrelated_fragment_limiter;
 };
 
 /// The cluster state under which one batch of packets is classified.

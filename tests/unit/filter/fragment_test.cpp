@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/filter/test_filter.h"
 
 namespace seawall::filter {
@@ -71,10 +73,53 @@ TEST(Fragments, OfANewClientPassInAnyOrderAndUnderAFloodFromTheRetransmissionOn)
     return make_fragment(make_udp(make_spoofed_address(number), 0), 1, 1480);
   };
   EXPECT_EQ(test.get_reason(make_fragment(make_udp(kPlayer, 5000), 1, 0)), Reason::kAdmitted);
-  EXPECT_NEAR(test.send_traffic(20'000, 8s, make_flood_packet)[Reason::kFragment], 5000.0 / 16 * 8.375, 10);
+  EXPECT_NEAR(test.send_traffic(20'000, 8s, make_flood_packet)[Reason::kFragment], 300 + 10 * 8, 2);
   EXPECT_EQ(test.get_reason(make_fragment(make_udp(kPlayer, 5000), 2, 1480)), Reason::kFragment);
   EXPECT_EQ(test.get_reason(make_fragment(make_udp(kPlayer, 5000), 2, 2960)), Reason::kFragment);
   EXPECT_EQ(test.get_reason(make_fragment(make_udp(kPlayer, 5000), 2, 0)), Reason::kProvisional);
+}
+
+/// By default, Linux keeps this many incomplete datagrams of one full fragment, for up to 60 s.
+constexpr int kReassemblyCapacity = 1680;
+
+PacketSpec make_unrelated_fragment(uint32_t number) {
+  return make_fragment(make_udp(make_spoofed_address(number), 1024), 1, 1480);
+}
+
+TEST(Fragments, WithoutAFirstFragmentCannotFillTheReassemblyMemory) {
+  for (const int filter_count : {1, 16}) {
+    TestFilter test;
+    test.context.filters_in_use = filter_count;
+    EXPECT_LT(filter_count * test.send_traffic(1000, 60s, make_unrelated_fragment)[Reason::kFragment],
+              kReassemblyCapacity * 2 / 3);
+    const Address other_server = parse_address("203.0.113.11");
+    EXPECT_EQ(test.get_reason(make_fragment(make_udp(kPlayer, 5000, other_server), 1, 1480)), Reason::kFragment);
+  }
+}
+
+TEST(Fragments, WithoutAFirstFragmentGetASixteenthOfTheBudget) {
+  TestFilter test("[limits.default]\nfragment_packets_per_second = 400");
+  EXPECT_NEAR(test.send_traffic(20'000, 8s, make_unrelated_fragment)[Reason::kFragment], 400.0 / 16 * 8.375, 2);
+}
+
+TEST(Fragments, OfManyNewClientsPassBeforeTheirFirstFragment) {
+  TestFilter test;
+  const auto make_packet = [](uint32_t number) {
+    return make_fragment(make_udp(make_spoofed_address(number / 3), 1024), 1, (2 - number % 3) * 1480);
+  };
+  auto counts = test.send_traffic(400, 30s, make_packet);
+  EXPECT_EQ(counts[Reason::kAdmitted], 4000);
+  EXPECT_EQ(counts[Reason::kFragment], 8000);
+}
+
+// A known issue of the README.
+TEST(KnownFragmentIssues, ForgedFirstFragmentsCannotFillTheReassemblyMemory) {
+  TestFilter test;
+  const auto make_packet = [](uint32_t number) {
+    return make_fragment(make_udp(make_spoofed_address(number), 1024), 1, 0);
+  };
+  const int admitted_count = test.send_traffic(1000, 30s, make_packet)[Reason::kAdmitted];
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(admitted_count, kReassemblyCapacity), "admitted_count");
 }
 
 TEST(Fragments, AllCountAsDemandAtALowLimit) {

@@ -1,0 +1,24 @@
+# Forged fragments filled a server's reassembly memory (open for first fragments)
+
+**Found by:** a model tester (players). For later fragments it was a regression of the fix of [K27](K27-profile-mistakes.md); 1fad856 dropped them all.
+
+**Symptom:** Unknown addresses sent 1,000 later fragments per second, without first ones. After 4 to 5 s, a Linux server lost every fragmented
+datagram of its sessions, although the filters forwarded them.
+
+**Cause:** Such fragments got a sixteenth of the budget, 312 per second. Linux keeps each for 30 s (IPv6: 60 s) in 4 MiB, which holds about
+1,680 of them, and then refuses every new datagram.
+
+**Fix:** `UnrelatedFragmentLimiter` also holds them to 10 per second and server address, after a burst of 300. A first fragment that passes
+returns the tokens of its address, so the reordered fragments of real clients do not count. In the tester's case no flow loses a datagram, and the
+server holds 441 fragments of each IP version.
+
+**Cost:** 2.5 MiB per filter. If a router sends first and later fragments to different filters, clients without a session now share the lower limit.
+
+**Test:** `Fragments.WithoutAFirstFragmentCannotFillTheReassemblyMemory` failed before the fix. `OfManyNewClientsPassBeforeTheirFirstFragment` guards
+the refund. `OfANewClientPassInAnyOrderAndUnderAFloodFromTheRetransmissionOn` required the 2,617 forged fragments that cause the bug, and now requires
+380; its check of the sixteenth moved to `WithoutAFirstFragmentGetASixteenthOfTheBudget`.
+
+**Still open:** A forged first fragment at an open port is admitted as a new flow, also in 1fad856, and later fragments of its address then get the whole
+budget. That should fill the same memory; only the filter's part was run. `KnownFragmentIssues.ForgedFirstFragmentsCannotFillTheReassemblyMemory` is
+expected to fail. No fix was built. The same limit on first fragments would let about 10 forged packets per second stop all joins that start with a large
+datagram. A fix must hold fragments back until their datagram is complete, and filters buffer no packets.
