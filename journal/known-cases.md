@@ -59,3 +59,8 @@ These runs say nothing about their bugs.
 | `held/tracker-disks`, `held/asymmetric-partitions`, `held/table-full` | failed, rerun passed | On saturated cores an import or the setup timed out, or no idle probe counted. |
 | `held/rule-races` | failed, rerun passed | On saturated cores the recorder's socket overflowed, and it counted 504 session packets as dropped. |
 | `held/expiry-cut-off` | failed, rerun passed | On saturated cores the first start was not `ready` in time. The nodes' logs were not kept. |
+
+## Tier 3 on 5d781e5
+
+All 42 cases of tier 3 ran once, unchanged, on 5d781e5 with the [second fix of router-2](bugs/router-2-observe-tcp-quotas.md). All 42 passed; none
+failed or was invalid. Each had two cores, which it shared with builds and unit tests.
