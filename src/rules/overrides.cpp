@@ -105,7 +105,16 @@ std::optional<std::string> find_unenforced_note(const Spec& spec, const std::opt
     return mode == Mode::kEnforce ? std::nullopt : std::optional(format_note(target->description, mode));
   }
   for (const ProtectedPrefix& entry : spec.protected_prefixes) {
-    if (entry.mode != Mode::kEnforce) return format_note(to_string(entry.prefix), entry.mode);
+    if (entry.mode == Mode::kEnforce) continue;
+    const auto enforced_count = std::ranges::count_if(spec.modes, [&](const ServerMode& server) {
+      return server.mode == Mode::kEnforce && entry.prefix.contains(server.address);
+    });
+    if (enforced_count != 0 && entry.prefix == make_host_prefix(entry.prefix.address)) continue;
+    return format_note(to_string(entry.prefix), entry.mode) +
+           (enforced_count == 0 ? "" : ", except at the servers whose own mode is enforce");
+  }
+  for (const ServerMode& entry : spec.modes) {
+    if (entry.mode != Mode::kEnforce) return format_note(to_string(entry.address), entry.mode);
   }
   return std::nullopt;
 }

@@ -17,11 +17,12 @@ import time
 import urllib.request
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from filter_router import SERVER, Router, build_udp
 from floods import FLOODS, draw_port, send_flood
-from local_cluster import REPOSITORY, LocalCluster, pause_process, wait_until
+from local_cluster import REPOSITORY, SEAWALL, LocalCluster, pause_process, wait_until
 from monitored_site import read_metrics
 from test_admin_api import send_request
 from test_status_page import PHONE_WIDTH, read_table, set_screen_width
@@ -123,6 +124,22 @@ def test_an_attack_and_its_webhook_outlast_the_collector_and_a_restart(cluster: 
     assert "secret-key" not in "".join(cluster.read_logs().values())
     cluster.stop()
     assert list_attacks(cluster.start()) == [attack]
+
+
+def test_another_voter_calls_the_webhook_if_the_collector_lacks_the_url(create_cluster, tmp_path: Path) -> None:
+    cluster = create_cluster("--filters", 1)
+    collector_directory = shutil.copytree(cluster.directory, tmp_path / "collector")
+    with serve_webhook(cluster) as webhook, contextlib.ExitStack() as stack:
+        for name in ("tracker-1", "tracker-2", "tracker-3", "filter-1"):
+            directory = collector_directory if name == "tracker-1" else cluster.directory
+            command = [SEAWALL, name.partition("-")[0], "--name", name, "--cluster", directory]
+            node = stack.enter_context(subprocess.Popen(command))
+            stack.callback(node.kill)
+        cluster.wait_until_ready()
+        with flood_in_background(cluster, FLOODS["syn"]):
+            wait_until(lambda: webhook.calls)
+        wait_until(lambda: webhook.calls[-1][2]["type"] == "attack_ended")
+    assert [body["type"] for _, _, body in webhook.calls] == ["attack_started", "attack_ended"]
 
 
 def test_an_attack_ends_while_the_site_is_stopped_and_each_late_call_names_its_stage(create_cluster) -> None:

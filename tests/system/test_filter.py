@@ -174,6 +174,39 @@ def test_coverage_is_safe_once_running_flows_are_adopted(router: Router) -> None
     assert router.cluster.get_nodes()["filter-1"]["counters"]["would_drop"]["deny_rule"] > 0
 
 
+@pytest.mark.parametrize("prefix_mode", ["bypass", "enforce"])
+def test_coverage_lists_a_server_with_its_own_mode_separately(router: Router, prefix_mode: str) -> None:
+    push_rules(router.cluster, RULES.format(mode=prefix_mode))
+    router.cluster.run("rules", "mode", SERVER, "observe")
+    with repeat_in_background(lambda: router.send(JOIN), 0.02):
+        result = router.cluster.run("coverage", "--duration", "6s", "--json", expected_exit_code=1)
+    (row,) = json.loads(result.stdout)["prefixes"]
+    assert (row["prefix"].removesuffix("/32"), row["mode"], row["uncovered_flows"]) == (SERVER, "observe", 1)
+
+
+def test_coverage_of_some_filters_is_never_safe(cluster: LocalCluster) -> None:
+    push_rules(cluster, RULES.format(mode="observe"))
+    with Router(cluster) as router, repeat_in_background(lambda: router.send(JOIN), 0.02):
+        router.mirror_exchange(PLAYER, 5000)
+        wait_until(lambda: cluster.get_nodes()["filter-1"]["session_count"] == 1)
+        result = cluster.run("coverage", "--duration", "5s", "--filter", "filter-1", "--json", expected_exit_code=1)
+    (row,) = json.loads(result.stdout)["prefixes"]
+    assert (row["covered_flows"], row["safe"], row["conclusive"]) == (1, False, False)
+    assert "without the flows of filter-2" in result.stderr
+
+
+def test_block_note_follows_a_servers_own_mode(create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster("--filters", 1).start()
+    for prefix_mode, server_mode, expected_note in (
+        ("enforce", "observe", f"nothing at {SERVER}, whose mode is observe"),
+        ("observe", "enforce", "observe, except at the servers whose own mode is enforce"),
+    ):
+        cluster.run("rules", "mode", SERVER, server_mode)
+        push_rules(cluster, RULES.format(mode=prefix_mode))
+        result = cluster.run("rules", "block", PLAYER, "--for", "1h")
+        assert expected_note in result.stdout + result.stderr
+
+
 def write_capture(path: Path, link_type: int, frames: list[bytes]) -> None:
     records = (struct.pack("<4I", 1, index, len(frame), len(frame)) + frame for index, frame in enumerate(frames))
     path.write_bytes(struct.pack("<I2H4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, link_type) + b"".join(records))

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
@@ -26,17 +28,19 @@ nlohmann::ordered_json list_largest_services(const std::map<std::string, uint64_
 nlohmann::ordered_json build_report(const filter::CoverageReport& coverage, const SiteSamples& site,
                                     const std::optional<Prefix>& selection) {
   nlohmann::ordered_json prefixes = nlohmann::ordered_json::array();
-  bool is_safe = site.missing_filter_names.empty();
+  const bool has_all_filters = site.missing_filter_names.empty() && site.omitted_filter_names.empty();
+  bool is_safe = true;
   for (const auto& [prefix, flows] : coverage.get_prefixes()) {
     // Only a complete sample shows that a prefix has no flows.
     const bool is_selected = !selection || (selection->contains(prefix.address) && selection->length <= prefix.length);
     const bool may_have_flows = is_selected && flows.period > 1 && flows.mode == rules::Mode::kObserve;
     if (flows.sampled_flow_count == 0 && !may_have_flows) continue;
-    is_safe = is_safe && flows.is_safe_to_enforce();
+    const bool is_prefix_safe = has_all_filters && flows.is_safe_to_enforce();
+    is_safe = is_safe && is_prefix_safe;
     prefixes.push_back({{"prefix", to_string(prefix)},
                         {"mode", format_enum(flows.mode, rules::kModeNames)},
-                        {"safe", flows.is_safe_to_enforce()},
-                        {"conclusive", flows.is_safe_to_enforce() || flows.has_problem()},
+                        {"safe", is_prefix_safe},
+                        {"conclusive", is_prefix_safe || flows.has_problem()},
                         {"sampled_flows", flows.sampled_flow_count},
                         {"covered_flows", flows.covered_flow_count},
                         {"uncovered_flows", flows.uncovered_flow_count},
@@ -101,6 +105,10 @@ void run_coverage(const CommonOptions& common, const SampleRequest& request) {
     throw Error("coverage is unknown while a filter is missing; restore it first");
   if (std::ranges::any_of(coverage.get_prefixes(), [](const auto& entry) { return entry.second.has_problem(); })) {
     throw Error("enforcing is not safe yet; resolve the listed services and repeat");
+  }
+  if (!site.omitted_filter_names.empty()) {
+    throw Error("coverage is unknown without the flows of {}; repeat without --filter",
+                fmt::join(site.omitted_filter_names, ", "));
   }
   if (!report["safe"].get<bool>()) {
     throw Error(

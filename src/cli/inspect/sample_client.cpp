@@ -71,13 +71,16 @@ SiteSamples collect_samples(const CommonOptions& common, const SampleRequest& re
   std::optional<ProgressDisplay> progress;
   if (request.duration >= 1s) progress.emplace("sampling for up to " + format_duration(request.duration));
   std::vector<std::pair<std::string, std::future<FilterSamples>>> replies;
+  SiteSamples site;
   for (const NodeConfig& node : cluster.nodes) {
-    const bool is_selected = request.filter_names.empty() || std::ranges::count(request.filter_names, node.name) > 0;
-    if (node.role != Role::kFilter || !is_selected) continue;
+    if (node.role != Role::kFilter) continue;
+    if (!request.filter_names.empty() && std::ranges::count(request.filter_names, node.name) == 0) {
+      site.omitted_filter_names.push_back(node.name);
+      continue;
+    }
     replies.emplace_back(node.name,
                          std::async(std::launch::async, [&] { return fetch_samples(node, secrets, request); }));
   }
-  SiteSamples site;
   for (auto& [name, reply] : replies) {
     try {
       site.filters.push_back(reply.get());

@@ -28,6 +28,7 @@ struct FilterSamples {
 struct SiteSamples {
   std::vector<FilterSamples> filters;
   std::vector<std::string> missing_filter_names;
+  std::vector<std::string> omitted_filter_names;  ///< Those that SampleRequest::filter_names does not select.
 };
 
 /// Samples the filters concurrently. Prints why a filter is missing, and throws an Error if all are.

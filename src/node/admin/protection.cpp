@@ -136,9 +136,10 @@ class Assessment {
     const double enforced_count = count_in_mode("protected_prefixes", "enforce");
     const double prefix_count =
         enforced_count + count_in_mode("protected_prefixes", "observe") + count_in_mode("protected_prefixes", "bypass");
+    const bool is_any_enforced = enforced_count + count_in_mode("server_modes", "enforce") > 0;
     for (const char* mode : {"bypass", "observe"}) {
       if (const double count = count_in_mode("protected_prefixes", mode); count > 0) {
-        add_problem(enforced_count == 0 ? Level::kUnprotected : Level::kPartial,
+        add_problem(is_any_enforced ? Level::kPartial : Level::kUnprotected,
                     "{} mode forwards attacks on {} of {} prefixes", mode, count, prefix_count);
       }
       if (const double count = count_in_mode("server_modes", mode); count > 0) {

@@ -18,6 +18,7 @@ namespace {
 
 using attacks::Event;
 using nlohmann::json;
+using Duty = AttackWebhook::Duty;
 
 constexpr std::chrono::seconds kInterval{1};
 constexpr std::chrono::milliseconds kWebhookInterval{250};
@@ -69,7 +70,8 @@ class AttackMonitor::Implementation {
       if (!stop_token.stop_requested() && !api_.is_stopping()) update_events();
     });
     webhook_thread_ = start_periodic_thread("attack-webhook", kWebhookInterval, [this](const std::stop_token& token) {
-      webhook_.send_notifications(read_wall_time(), [&] { return is_collector_ && !token.stop_requested(); });
+      webhook_.send_notifications(read_wall_time(),
+                                  [&] { return token.stop_requested() ? Duty::kNone : webhook_duty_.load(); });
     });
   }
 
@@ -93,6 +95,11 @@ class AttackMonitor::Implementation {
     uint64_t last_change = 0;
   };
 
+  struct VoterAbilities {
+    bool can_collect = false;
+    bool has_webhook_url = false;
+  };
+
   void load_events_once() {
     std::call_once(load_flag_, [this] { store_.load_events(); });
   }
@@ -113,6 +120,7 @@ class AttackMonitor::Implementation {
       response.send_json({{"log_id", log_id_},
                           {"last_change", changes.last_change},
                           {"can_collect", can_collect_.load()},
+                          {"has_webhook_url", webhook_.has_url()},
                           {"events", changes.events}});
     });
   }
@@ -125,19 +133,31 @@ class AttackMonitor::Implementation {
       if (node.is_voter && node.id != context_.get_node().id) voters.push_back(node);
     }
     std::atomic<bool> has_other_collector = false;
+    std::atomic<bool> has_other_notifier = false;
+    std::atomic<size_t> count_without_url = 0;
+    const bool has_url = webhook_.has_url();
     call_nodes(voters, [&](const NodeConfig& voter) {
-      if (fetch_changes(voter) && voter.id < context_.get_node().id) has_other_collector = true;
+      const VoterAbilities abilities = fetch_changes(voter);
+      if (!abilities.has_webhook_url) ++count_without_url;
+      if (!abilities.can_collect || voter.id > context_.get_node().id) return;
+      has_other_collector = true;
+      if (abilities.has_webhook_url) has_other_notifier = true;
     });
     attacks::Measurement measurement = start_measurement();
     can_collect_ = has_other_collector || fetch_reports(filters, measurement.report);
-    is_collector_ = can_collect_ && !has_other_collector;
+    const bool is_collector = can_collect_ && !has_other_collector;
+    if (has_url) {
+      webhook_duty_ = can_collect_ && !has_other_notifier ? Duty::kPost : Duty::kNone;
+    } else {  // A voter that does not answer may have the URL.
+      webhook_duty_ = is_collector && count_without_url == voters.size() ? Duty::kDiscard : Duty::kNone;
+    }
     if (!can_collect_) return;
     const double elapsed_seconds = collection_time_
                                        ? std::chrono::duration<double>(measurement_time_ - *collection_time_).count()
                                        : std::numeric_limits<double>::infinity();
     measurement.gap_seconds_max = std::max(elapsed_seconds - measurement.seconds, 0.0);
     collection_time_ = measurement_time_;
-    if (!is_collector_) return;
+    if (!is_collector) return;
     for (const Event& event : detector_.add_measurement(measurement)) {
       spdlog::default_logger()
           ->clone(event.is_active() ? "attack_started" : "attack_ended")
@@ -145,8 +165,7 @@ class AttackMonitor::Implementation {
     }
   }
 
-  /// Returns whether `voter` can be the collector.
-  bool fetch_changes(const NodeConfig& voter) {
+  VoterAbilities fetch_changes(const NodeConfig& voter) {
     const AdminClient client(voter, context_.get_secrets());
     Cursor& cursor = cursors_.at(voter.id);
     while (true) {
@@ -155,7 +174,9 @@ class AttackMonitor::Implementation {
           {{"log_id", std::to_string(cursor.log_id)}, {"after", std::to_string(cursor.last_change)}}, kRequestTimeout);
       for (const json& event : reply.at("events")) log_.merge_event(event);
       cursor = {reply.at("log_id"), reply.at("last_change")};
-      if (reply.at("events").size() < kEventsPerReplyMax) return reply.at("can_collect");
+      if (reply.at("events").size() < kEventsPerReplyMax) {
+        return {reply.at("can_collect"), reply.value("has_webhook_url", true)};
+      }
     }
   }
 
@@ -194,7 +215,7 @@ class AttackMonitor::Implementation {
   AttackStore store_;
   AttackWebhook webhook_;
   std::atomic<bool> can_collect_ = false;
-  std::atomic<bool> is_collector_ = false;
+  std::atomic<Duty> webhook_duty_ = Duty::kNone;
 
   // These belong to the collector thread.
   attacks::AttackDetector detector_{log_};

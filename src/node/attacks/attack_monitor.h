@@ -12,8 +12,9 @@ namespace seawall {
 /// A voter's part in recording attacks. It uses only the admin API, so it never delays replication or needs a quorum.
 ///
 /// Every second, each voter fetches the changed events of the others. The one with the lowest id that reaches a filter
-/// is the collector: it also adds up the filters' reports, updates the events and calls the webhook. In a partition
-/// each side has a collector, and their events are merged afterwards.
+/// is the collector: it also adds up the filters' reports and updates the events. In a partition each side has a
+/// collector, and their events are merged afterwards. The lowest id among the voters that have the webhook's URL calls
+/// it. Notifications are discarded while every voter says that it has none.
 class AttackMonitor {
  public:
   /// Adds the routes under /v1/attacks.

@@ -23,19 +23,26 @@ bool needs_notification(const Event& event) { return event.notified_stage < even
 
 }  // namespace
 
-void AttackWebhook::send_notifications(attacks::WallTime wall_time, const std::function<bool()>& may_continue) {
-  if (read_clock() < retry_time_ || !may_continue()) return;
+void AttackWebhook::send_notifications(attacks::WallTime wall_time, const std::function<Duty()>& get_duty) {
+  if (read_clock() < retry_time_ || get_duty() == Duty::kNone) return;
   std::vector<Event> events = log_.list_events(needs_notification);
   std::ranges::sort(events, {}, [this](const Event& event) { return std::pair(event.id <= failed_id_, event.id); });
   for (Event& event : events) {
-    const bool is_discarded =
-        !std::filesystem::exists(url_path_) || wall_time - event.last_seen_time > kNotificationLifetime.count();
-    while (needs_notification(event) && may_continue()) {
+    const bool is_expired = wall_time - event.last_seen_time > kNotificationLifetime.count();
+    while (needs_notification(event)) {
+      const Duty duty = get_duty();
+      // The file may have been written or removed since the duty was assigned.
+      if (duty != (has_url() ? Duty::kPost : Duty::kDiscard)) return;
       event.notified_stage = event.notified_stage == Stage::kNone ? Stage::kStarted : Stage::kEnded;
-      if (!is_discarded) post_notification(event, event.notified_stage);
+      if (duty == Duty::kPost && !is_expired) post_notification(event, event.notified_stage);
       log_.merge_event(event);
     }
   }
+}
+
+bool AttackWebhook::has_url() const {
+  std::error_code error;
+  return std::filesystem::exists(url_path_, error) || error;
 }
 
 void AttackWebhook::post_notification(const Event& event, Stage stage) {

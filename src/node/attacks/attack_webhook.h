@@ -12,12 +12,18 @@ namespace seawall {
 /// retries continue after a restart and on another tracker.
 class AttackWebhook {
  public:
-  /// The file `url_path` is read before each call. While it does not exist, notifications are discarded.
+  /// What this voter does with the notifications that are due.
+  enum class Duty : uint8_t { kNone, kPost, kDiscard };
+
+  /// The file `url_path` is read before each call.
   AttackWebhook(std::filesystem::path url_path, attacks::EventLog& log) : url_path_(std::move(url_path)), log_(log) {}
 
-  /// Posts what is due, while `may_continue` returns true. Throws an Error at the first failure, and then delays
-  /// further attempts by 1 to 60 s.
-  void send_notifications(attacks::WallTime wall_time, const std::function<bool()>& may_continue);
+  /// Posts or discards what is due, as `get_duty` says before each notification. Throws an Error at the first failure,
+  /// and then delays further attempts by 1 to 60 s.
+  void send_notifications(attacks::WallTime wall_time, const std::function<Duty()>& get_duty);
+
+  /// Returns false if `url_path` does not exist. Any thread may call it.
+  bool has_url() const;
 
   /// Any thread may call it.
   uint64_t get_failure_count() const { return failure_count_; }

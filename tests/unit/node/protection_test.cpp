@@ -41,6 +41,9 @@ TEST(ProtectionTest, NamesTheWorstProblem) {
             "Players are protected, but filter has no BFD session with 1 of 2 routers.");
   EXPECT_EQ(summarize_site(R"({"counters": {"protected_prefixes": {"bypass": 1}}})"),
             "Players are only partly protected: bypass mode forwards attacks on 1 of 3 prefixes.");
+  EXPECT_EQ(summarize_site(R"({"counters": {"protected_prefixes": {"enforce": 0, "observe": 1},
+                                            "server_modes": {"enforce": 1}}})"),
+            "Players are only partly protected: observe mode forwards attacks on 1 of 1 prefixes.");
 }
 
 TEST(ProtectionTest, ClaimsNothingAboutAFilterThatCannotBeAuthenticated) {
