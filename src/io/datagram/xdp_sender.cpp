@@ -12,8 +12,10 @@
 namespace seawall {
 
 bool XdpSender::prepare_destination(const Endpoint& destination) {
+  if (!neighbour_monitor_.is_subscribed()) return false;
+  const bool has_changed = neighbour_monitor_.check_for_change(destination.address);
   const Instant now = read_clock();
-  if (destination == destination_ && now < neighbour_expiry_) return payload_size_limit_ != 0;
+  if (!has_changed && destination == destination_ && now < neighbour_expiry_) return payload_size_limit_ != 0;
   destination_ = destination;
   resolve_neighbour();
   neighbour_expiry_ = now + (payload_size_limit_ != 0 ? kNeighbourLifetime : kNeighbourLifetime / 20);

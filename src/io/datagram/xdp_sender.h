@@ -4,6 +4,7 @@
 #include <netinet/ip.h>
 #include <netinet/udp.h>
 
+#include "io/datagram/neighbour_monitor.h"
 #include "io/datagram/source_ports.h"
 #include "io/datagram/xdp_socket.h"
 
@@ -21,7 +22,7 @@ class XdpSender {
         counters_(counters) {}
 
   /// Returns false if the next batch to `destination` must go through the kernel. That includes one batch per
-  /// kNeighbourLifetime, so that the kernel keeps verifying its neighbour entry.
+  /// kNeighbourLifetime, so that the kernel keeps verifying its neighbour entry, and one after each change of it.
   bool prepare_destination(const Endpoint& destination);
   /// Sends to that destination until a payload must go through the kernel, and returns the index of that payload.
   /// `flow_hashes` is parallel to `payloads`.
@@ -47,6 +48,7 @@ class XdpSender {
   Address local_;
   const SourcePorts& source_ports_;
   DatagramCounters& counters_;
+  NeighbourMonitor neighbour_monitor_;
   Endpoint destination_;
   Instant neighbour_expiry_;
   OuterHeaders headers_{};  ///< Without the lengths, the checksum and the source port.

@@ -143,6 +143,25 @@ TEST_F(XdpPortTest, IgnoresAFrameForAnotherMacAddress) {
   expect_delivery(*outer_port, *ports[0], {payload});
 }
 
+TEST_F(XdpPortTest, FollowsAChangeOfTheNeighboursMacAddressWithTheNextBatch) {
+  // The largest count of unrelated changes overflows the queue of notifications.
+  for (const int unrelated_count : {0, 10, 100, 1000}) {
+    ASSERT_NO_FATAL_FAILURE(expect_delivery(*ports[0], *outer_port, {payload}));
+    const std::string mac_address = fmt::format("02:00:00:00:77:{:02x}", unrelated_count % 256);
+    run_in_outer_namespace([&] { run_shell(fmt::format("ip link set outer address {}", mac_address)); });
+    run_shell(
+        fmt::format("(seq {} | sed 's/.*\\(.\\)/neighbour replace 192.0.2.9 lladdr 02:00:00:00:09:0\\1 dev inner/'; "
+                    "echo neighbour replace 192.0.2.1 lladdr {} dev inner) | ip -batch -",
+                    unrelated_count, mac_address));
+    ASSERT_NO_FATAL_FAILURE(expect_delivery(*ports[0], *outer_port, {payload})) << unrelated_count;
+  }
+  EXPECT_TRUE(wait_for_status([&](const PortGroupStatus& /*status*/) {
+    const uint64_t count = count_kernel_datagrams();
+    expect_delivery(*ports[0], *outer_port, {payload});
+    return count_kernel_datagrams() == count;
+  }));
+}
+
 TEST_F(VethTest, XdpOnAStackedInterfaceLosesNoDatagramOfAMergedPacket) {
   run_shell(
       "ip address flush dev inner && ip link set inner address 02:00:00:00:00:03 && "
