@@ -60,6 +60,40 @@ TEST(Confirmer, DoesNotMatureAFlowAcrossSilenceOrOneWayTraffic) {
   }
 }
 
+TEST(Confirmer, GivesNoSessionToALookupWithTwoQueriesOnOneSocket) {
+  for (const char* mode : {"enforce", "observe"}) {
+    TestTracker tracker(make_spec("generic", mode));
+    const SessionKey key{kRemote, kServer, 53, 40000, Transport::kUdp};
+    for (const bool is_outbound : {true, false}) {
+      tracker.mirror_udp(key, is_outbound, "01");
+      tracker.mirror_udp(key, is_outbound, "02");
+      tracker.now += 30ms;
+    }
+    EXPECT_TRUE(tracker.confirmations.empty()) << mode;
+  }
+}
+
+TEST(Confirmer, GivesAClientAtAReflectorPortASessionAfterOneSecond) {
+  for (const Duration interval : {20ms, 1000ms, 25'000ms}) {
+    TestTracker tracker;
+    const SessionKey key{kRemote, kServer, 11211, kServerPort, Transport::kUdp};
+    for (const Instant end = tracker.now + 1020ms + interval; tracker.now < end; tracker.now += interval) {
+      tracker.mirror_exchange(key);
+    }
+    EXPECT_EQ(tracker.get_level(key), ProofLevel::kWeak) << interval.count();
+  }
+}
+
+TEST(KnownConfirmerIssues, LookupsThatReuseAPortGetNoSession) {
+  TestTracker tracker;
+  const SessionKey key{kRemote, kServer, 53, 40000, Transport::kUdp};
+  for (const char* payload : {"01", "02"}) {
+    for (const bool is_outbound : {true, false}) tracker.mirror_udp(key, is_outbound, payload);
+    tracker.now += 60s;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tracker.confirmations.empty()), "confirmations");
+}
+
 TEST(Confirmer, NeedsNewEvidenceAfterAConfirmation) {
   TestTracker tracker;
   tracker.establishes = false;
