@@ -6,6 +6,7 @@ No program runs for over 2 minutes.
 import http.client
 import itertools
 import json
+import os
 import random
 import signal
 import socket
@@ -45,6 +46,7 @@ def run_panel(secrets_directory: str, *admin_addresses: str) -> None:
 def send_flood(source: str, destination: str, port: str) -> None:
     """Prints the time of its first packet."""
     sender = socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_RAW)
+    os.nice(-15)  # The nodes raise their priority; below theirs, the flood falls behind its rate and then catches up.
     print(start_time := time.monotonic(), flush=True)
     for index in itertools.count():
         packet = build_udp(

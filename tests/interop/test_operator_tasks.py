@@ -49,14 +49,18 @@ def import_servers(site: RoutedSite) -> None:
 
 
 def measure_blocked_rate(site: RoutedSite) -> float:
-    def read_count() -> tuple[float, int]:
-        filters = [node for node in site.get_nodes().values() if node["role"] == "filter"]
-        return filters[0]["uptime_seconds"], sum(node["counters"]["dropped"]["block_rule"] for node in filters)
+    """Returns the sum of the filters' rates. Each has its own interval, because they answer at different times."""
 
-    start_time, start_count = read_count()
+    def read_counts() -> list[tuple[float, int]]:
+        filters = [node for node in site.get_nodes().values() if node["role"] == "filter"]
+        return [(node["uptime_seconds"], node["counters"]["dropped"]["block_rule"]) for node in filters]
+
+    start_counts = read_counts()
     time.sleep(1)
-    end_time, end_count = read_count()
-    return (end_count - start_count) / (end_time - start_time)
+    return sum(
+        (end_count - start_count) / (end_time - start_time)
+        for (start_time, start_count), (end_time, end_count) in zip(start_counts, read_counts(), strict=True)
+    )
 
 
 def test_an_attack_is_reported_and_blocked_while_a_panel_edits_servers(site: RoutedSite) -> None:
