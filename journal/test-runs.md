@@ -249,3 +249,15 @@ On 44d955f, at a load average of 75 to 85 on 32 cores, lint and CTest passed, an
 |---|---|
 | `p4-challenge-admits-client` in the scripted episodes | A regression of the budgets' slow start, which 26abc1f reverted. `no_quorum`, `survivors` and `cut_filters` then passed 3 of 3 runs each. |
 | A loop that was 1.9 s late, invalid lab runs, slow pushes, missing replies to a server's own flows, a Teeworlds timeout, a flood below its rate | Probably a lack of CPU time; none was traced further. All passed unchanged in the full run of 5d781e5 on the idle machine. |
+
+## The operator test's flood on shared cores
+
+`test_an_attack_is_reported_and_blocked_while_a_panel_edits_servers` failed in most runs when two copies shared 4 cores, with rates of 5,900 to
+12,400 for a nominal 8,000 packets per second. A trace of the sender's packet count and scheduler statistics showed two causes, both in the test.
+
+| Cause | Measurement | Fix |
+|---|---|---|
+| The sender ran below the nodes' raised priority, fell behind, and caught up when it could | It needs 0.3 of a core. In the 3 failed runs of 4 it spent 68 to 90% of the time in the run queue, and sent 2,200 to 7,800 packets per second. | Nice value -15, as for the other floods. It was then at most 6 ms late in 14 runs. |
+| The sum of the filters' counts was divided by the first filter's interval | The intervals differed by up to 111 ms, which gave 7,595 to 8,309 with a steady sender | The sum of each filter's own rate: 7,964 to 8,021 |
+
+The filters counted correctly: that sum was within 0.7% of the sender's traced rate. With both fixes, 10 of 10 runs passed, two at a time on 4 cores.
