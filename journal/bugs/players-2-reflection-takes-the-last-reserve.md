@@ -8,7 +8,7 @@ second to one backend, and 39 of 60 failed. Of 48 players behind one address, 17
 **Cause:** At an open port a reply is a new flow, so the backend exceeded its allowance and had rank 5. That rank shared its sixteenth of the budget
 equally with invalid first packets, which a flood supplies at any rate.
 
-**Fix:** Within that sixteenth, rank 5 leads invalid packets by one token, except at a flooded port of a range. All 60 flows and 48 joins now pass at
+**Fix:** Within that sixteenth, rank 5 leads invalid packets by one token. All 60 flows and 48 joins now pass at
 once. The lead applies only while it leaves a token for rank 1.
 
 **Cost:** The burst of that sixteenth grows by 75 ms, or one token. While sources above their allowance use all of it, invalid first packets get none.
@@ -17,3 +17,4 @@ once. The lead applies only while it leaves a token for rank 1.
 where they get [hints](../../docs/hints.md#expected-replies). Hints at open ports would follow every answer to a spoofed packet.
 
 **Test:** `Allowance.ExcessAtAQuietPortGoesBeforeAReflectionFlood`: 36 of 40 flows were refused before the fix, and none after it.
+A first version left out the flooded ports of a range, which `ExcessAtAFloodedPortGoesBeforeAReflectionFlood` shows.

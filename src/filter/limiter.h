@@ -125,9 +125,11 @@ class Limiter {
     return std::max(kReserveLevel - 1 - static_cast<int>(priority.rank) * kLevelsPerRank - priority.weight, 0);
   }
 
-  /// Rank::kOverAllowance shares its reserve with Rank::kInvalid, and leads it by a token, except at kWeightMax.
+  /// Rank::kOverAllowance shares its reserve with Rank::kInvalid, and leads it by a token of equal weight.
   /// The lead needs a `total_debt` at which its token leaves another for Rank::kVerified, which has no reserve.
   static int get_reserve_level(Priority priority, BucketTime total_debt, BucketTime token_cost) {
+    // At kWeightMax the invalid packet moves down instead, so that those of lower weights still precede both.
+    if (priority.rank == Rank::kInvalid && priority.weight == kWeightMax) return -kWeightMax;
     const bool has_lead = priority.rank == Rank::kOverAllowance && priority.weight != kWeightMax &&
                           total_debt <= compute_tolerance(token_cost, get_level({Rank::kKnownAddress, 0}));
     return kWeightMax - priority.weight + (has_lead ? kWeightMax : 0);
@@ -135,7 +137,7 @@ class Limiter {
 
   /// Even at a low rate, the lowest weight leads the highest by a whole token.
   static BucketTime compute_tolerance(BucketTime token_cost, int level) {
-    return kBaseTolerance + level * std::max(kLevelStepMin, token_cost / kWeightMax + 1);
+    return std::max<BucketTime>(kBaseTolerance + level * std::max(kLevelStepMin, token_cost / kWeightMax + 1), 0);
   }
 
   static bool is_leased(BucketTime cost) { return cost <= kLeaseDuration / 8; }

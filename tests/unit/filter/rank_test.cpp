@@ -141,6 +141,26 @@ TEST(Allowance, ExcessAtAQuietPortGoesBeforeAReflectionFlood) {
   }
 }
 
+TEST(Allowance, ExcessAtAFloodedPortGoesBeforeAReflectionFlood) {
+  for (const std::string service : {"udp/*", "udp/27015"}) {
+    for (const uint32_t filter_count : {1, 3, 16}) {
+      TestFilter test("[[server]]\naddress = '203.0.113.10'\nservices = '" + service + "'");
+      test.context.filters_in_use = filter_count;
+      test.add_session(make_udp(kPlayer, 7002), ProofLevel::kWeak);
+      const auto make_flood_packet = [](uint32_t number) {
+        return make_udp(make_spoofed_address(number), number % 2 == 0 ? 1024 : 53);
+      };
+      test.send_traffic(6000, 2s, make_flood_packet);
+      int refused_count = 0;
+      for (uint16_t port = 40'000; port < 40'040; ++port) {
+        test.send_traffic(6000, 530ms, make_flood_packet);
+        refused_count += test.is_forwarded(make_udp(kPlayer, port)) ? 0 : 1;
+      }
+      EXPECT_EQ(refused_count, 0) << service << " " << filter_count;
+    }
+  }
+}
+
 TEST(FirstPackets, FromAReflectorGetASixteenthWithoutContention) {
   TestFilter test(make_profile_rules(kFirstPackets));
   auto counts =
