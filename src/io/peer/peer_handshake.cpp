@@ -1,6 +1,7 @@
 #include "io/peer/peer_handshake.h"
 
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <algorithm>
 #include <boost/asio/read.hpp>
@@ -58,6 +59,11 @@ asio::awaitable<void> repeat_step(PeerConnection& connection, std::function<bool
     if (failure) std::rethrow_exception(failure);
     co_await connection.get_socket().async_wait(asio::socket_base::wait_read, use_awaitable);
   }
+}
+
+bool is_closed_by_peer(asio::ip::tcp::socket& socket) {
+  pollfd descriptor{.fd = socket.native_handle(), .events = POLLRDHUP};
+  return poll(&descriptor, 1, 0) > 0;
 }
 
 /// Runs the TLS handshake, and checks that both ends saw the same `preamble`.
@@ -159,6 +165,8 @@ asio::awaitable<PeerPreamble> PeerHandshake::read_preamble(PeerConnection& conne
 }
 
 asio::awaitable<void> PeerHandshake::accept(PeerConnection& connection, PeerPreamble preamble) {
+  // After a pause, the key exchanges of all attempts that have timed out would delay the current ones.
+  if (is_closed_by_peer(connection.get_socket())) throw Error("the peer has abandoned the handshake");
   configure_socket(connection.get_socket());
   connection.close_after(PeerBackoff::kHandshakeTimeoutMax);
   connection.start_session(tls_context_.native_handle(), options_.key, PeerSession::Side::kServer);

@@ -1,6 +1,5 @@
 #include "io/peer/peer_backoff.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -10,10 +9,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(PeerBackoff, TimeoutsDoubleTheTimeoutAndTheDelayUpToTheirLimits) {
+TEST(PeerBackoff, RefusalsDoubleTheTimeoutAndTheDelayUpToTheirLimits) {
   PeerBackoff backoff;
   for (const auto& [timeout, delay_min] : {std::pair{4s, 50ms}, {8s, 100ms}, {8s, 200ms}, {8s, 400ms}, {8s, 400ms}}) {
-    backoff.record_attempt(false, backoff.get_handshake_timeout());
+    backoff.record_attempt(true, 1ms);
     EXPECT_EQ(backoff.get_handshake_timeout(), timeout);
     std::set<std::chrono::milliseconds> delays;
     for (int count = 0; count < 100; ++count) delays.insert(backoff.draw_retry_delay());
@@ -23,11 +22,17 @@ TEST(PeerBackoff, TimeoutsDoubleTheTimeoutAndTheDelayUpToTheirLimits) {
   }
 }
 
-/// A known issue of the README. The peer resumes just after a handshake with it has timed out.
+/// The peer resumes just after a handshake with it has timed out.
 TEST(PeerBackoff, LinkToAResumedPeerReturnsWithin250Milliseconds) {
   PeerBackoff backoff;
-  for (int count = 0; count < 4; ++count) backoff.record_attempt(false, backoff.get_handshake_timeout());
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(backoff.draw_retry_delay(), 250ms), "draw_retry_delay");
+  for (const auto timeout : {4s, 8s, 8s, 8s, 8s}) {
+    backoff.record_attempt(false, backoff.get_handshake_timeout());
+    EXPECT_EQ(backoff.get_handshake_timeout(), timeout);
+    std::set<std::chrono::milliseconds> delays;
+    for (int count = 0; count < 100; ++count) delays.insert(backoff.draw_retry_delay());
+    EXPECT_GT(delays.size(), 10);
+    EXPECT_LE(*delays.rbegin(), PeerBackoff::kRetryDelayMin);
+  }
 }
 
 TEST(PeerBackoff, SuccessOrImmediateFailureEndsTheBackoff) {

@@ -2,12 +2,15 @@
 
 #include <gtest/gtest.h>
 
+#include <boost/asio/read.hpp>
 #include <deque>
 #include <future>
 #include <thread>
 
+#include "io/asio_endpoint.h"
 #include "io/clock.h"
 #include "io/http/http_server.h"
+#include "io/peer/peer_handshake.h"
 #include "io/peer/pending_handshakes.h"
 #include "io/thread/wakeup.h"
 
@@ -115,6 +118,40 @@ TEST_F(PeerNetworkTest, LiveLinkDoesNotWaitForRetransmissionBackoffAfterAPartiti
     ASSERT_EQ(std::system("nft delete table ip cut"), 0);
     EXPECT_LT(measure_time_to_event(*receiver_), kTestTimeout);
   }).join();
+}
+
+TEST_F(PeerNetworkTest, AbandonedHandshakeCostsNoKeyExchange) {
+  using boost::asio::ip::tcp;
+  boost::asio::io_context context;
+  Bytes request(4096);
+  {
+    tcp::acceptor paused_peer(context, to_tcp_endpoint(receiver_options_.address));
+    PeerOptions options = sender_options_;
+    options.key = SecretKey{2};  // Each key exchange then counts as a refusal.
+    sender_.emplace(options).network.set_peers({{2, receiver_options_.address}});
+    send_message(Channel::kLive, make_message(10, 1));
+    tcp::socket connection = paused_peer.accept();
+    request.resize(boost::asio::read(connection, boost::asio::buffer(request),
+                                     boost::asio::transfer_at_least(sizeof(PeerPreamble) + 1)));
+    sender_.reset();
+  }
+  start_peers();
+  const auto repeat_request = [&](bool is_abandoned) {
+    tcp::socket connection(context);
+    connection.connect(to_tcp_endpoint(receiver_options_.address));
+    // With MSG_MORE, the request and the FIN arrive in one segment.
+    connection.send(boost::asio::buffer(request), is_abandoned ? MSG_MORE : 0);
+    if (is_abandoned) connection.shutdown(tcp::socket::shutdown_send);
+    Bytes answer;
+    boost::system::error_code end_of_stream;
+    boost::asio::read(connection, boost::asio::dynamic_buffer(answer), end_of_stream);
+  };
+  repeat_request(true);
+  repeat_request(false);
+  // The thread that accepts this connection has then counted the earlier ones.
+  send_message(Channel::kLive, make_message(10, 1));
+  receiver_->wait_for_event(Channel::kLive);
+  EXPECT_EQ(receiver_->network.get_refusal_count(), 1);
 }
 
 TEST(PendingHandshakes, ClosesTheOldestConnectionOfTheBusiestAddress) {
