@@ -1,6 +1,6 @@
-# joins-3: a revival after a clock stop, and a late expiry after a slow recovery (open)
+# joins-3: a revival after a clock stop, and a late expiry after a slow recovery (the second is open)
 
-**Found by:** the simulator. Both tests are in `tests/unit/replication/known_clock_issues_test.cpp`, and are expected to fail.
+**Found by:** the simulator.
 
 ## An expired session returns
 
@@ -9,10 +9,13 @@
 **Cause:** A tracker [detects a clock stop](simulated-revivals.md) by comparing the ticks with its own time since it was last current. Here it had
 not been current for 5.4 s when its clock stopped for 9.4 s. That time hid the stop, so it submitted an insert from before the pause.
 
-**Not fixed:** The tracker cannot tell when, during its absence, the ticks passed. Dropping the queue after every long absence would lose
-real joins with working clocks, at a router that mirrors to it regardless. The revived session did complete a handshake, and lasts one timeout.
+**Fix:** The tracker notes its log's tick with each queued flow, and drops the flow once a horizon has reached that tick. No session of
+the flow can have expired before then, and no clock is involved.
 
-**Test:** `CutOffTrackerWhoseClockStoppedRevivesNoSession`. With a running clock, the session does not return.
+**Cost:** A tracker that was cut off for longer than the shortest timeout drops the flows of its last 3 s, which then get sessions from their later
+packets. While a router may use that tracker, the horizons stand still and it drops nothing.
+
+**Test:** `InsertQueueTest.CutOffTrackerWhoseClockStoppedRevivesNoSession`. The other tests of that fixture cover the cost.
 
 ## Sessions expire late
 
@@ -24,4 +27,7 @@ tick. That leaves about one timeout for the load.
 
 **Not fixed:** Counting the load towards the hold is unsafe, because a node that is lost afterwards may have seen a packet during it.
 
-**Test:** `SessionExpiresWithinItsBoundAfterASlowRecovery`, with a load of 2 s. With 0.9 s, the bound holds.
+**Test:** `SessionExpiresWithinItsBoundAfterASlowRecovery` is expected to fail, with a load of 2 s. With 0.9 s, the bound holds.
+
+**Why no fix covers every load:** A session may expire only after every member has reported, and only a commit of two voters says so. A load can outlast
+any bound, and nothing is committed during it. A node that expired sessions by its own clock meanwhile could not know of a cut-off filter's packets.

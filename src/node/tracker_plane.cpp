@@ -76,7 +76,10 @@ const std::vector<Metric>& get_metrics() {
        "Hints that a tracker worker did not pass on",
        "reason",
        {{Counter::kExpectedRepliesRefused, "reply_rate"}, {Counter::kHintsDropped, "queue_full"}}},
-      {"confirmations_dropped", "Confirmed flows that met a full queue", "", {{Counter::kConfirmationsDropped, ""}}},
+      {"confirmations_dropped",
+       "Confirmed flows that met a full queue or a long stall",
+       "",
+       {{Counter::kConfirmationsDropped, ""}}},
   };
   return metrics;
 }

@@ -33,6 +33,8 @@ bool is_mirror_source(const ClusterConfig& cluster, const Endpoint& source) {
          std::ranges::count(cluster.mirror_sources, source.address) > 0;
 }
 
+Duration get_shortest_timeout(const BatchView& view) { return std::ranges::min(view.rules->get_spec().timeouts); }
+
 }  // namespace
 
 TrackerWorker::TrackerWorker(const TrackerWorkerOptions& options, TrackerHintQueues& hint_queues,
@@ -58,7 +60,9 @@ void TrackerWorker::run_until_stopped(WorkerHandle& handle) {
   previous_batch_time_ = read_clock();
   Duration timeout{};
   while (handle.is_running()) {
-    const auto mirrored = mirror_port_->receive(timeout);
+    // A read that the stall has interrupted may return nothing although input waits.
+    const bool follows_stall = is_mirror_outdated_;
+    const auto mirrored = mirror_port_->receive(is_mirror_outdated_ ? 0ns : timeout);
     const BatchView& view = handle.begin_batch(mirrored.size());
     follow_view(view);
     confirmer_.set_companions_pending(pending_scan_count_ != 0);  // Read before the queues that a scan fills.
@@ -72,6 +76,9 @@ void TrackerWorker::run_until_stopped(WorkerHandle& handle) {
     process_summaries(summaries, view);
     const Duration backlog_age = std::max(mirror_port_->get_backlog_age(), summary_port_->get_backlog_age());
     handle.report_backlog_age(backlog_age);
+    is_mirror_outdated_ &= (!mirrored.empty() || !follows_stall) && view.now < late_until_;
+    are_summaries_outdated_ &= !summaries.empty() && view.now < late_until_;
+    discard_outdated_output(read_clock() - view.now, view);
     shedder_.update_allowance(backlog_age, view.now, table_.get_clock().tick);
     if (counters_[Counter::kSummariesShed] != previous_shed_count)
       pressure_end_.store(view.now + 1s, std::memory_order_relaxed);
@@ -101,11 +108,22 @@ void TrackerWorker::sample_summary_rate(Instant now) {
 
 void TrackerWorker::follow_view(const BatchView& view) {
   if (view.now - previous_batch_time_ > kStallDurationMin) late_until_ = view.now + kStallRecoveryDuration;
+  discard_outdated_output(view.now - previous_batch_time_, view);
   previous_batch_time_ = view.now;
   if (cluster_generation_ == view.cluster_generation && usable_trackers_ == view.usable_trackers) return;
   cluster_generation_ = view.cluster_generation;
   usable_trackers_ = view.usable_trackers;
   router_.set_trackers(*view.cluster, usable_trackers_, view.now);
+}
+
+void TrackerWorker::discard_outdated_output(Duration stall_duration, const BatchView& view) {
+  if (stall_duration <= kStallDurationMin || view.rules == nullptr || stall_duration < get_shortest_timeout(view))
+    return;
+  is_mirror_outdated_ = are_summaries_outdated_ = true;
+  for (SummaryRouter::Outbox& outbox : router_.get_outboxes()) outbox.size = 0;
+  counters_[Counter::kConfirmationsDropped] += confirmations_.size() + backlogs_[0].size() + backlogs_[1].size();
+  confirmations_.clear();
+  for (auto& backlog : backlogs_) backlog.clear();
 }
 
 void TrackerWorker::process_mirror(std::span<const Datagram> datagrams, const BatchView& view, WorkerHandle& handle) {
@@ -132,8 +150,11 @@ void TrackerWorker::process_mirror(std::span<const Datagram> datagrams, const Ba
 void TrackerWorker::process_payloads(std::span<const ByteView> payloads, const BatchView& view) {
   const auto summaries =
       intake_.process_datagrams(payloads, view.rules, view.observer_mode, shedder_.is_active() ? &shedder_ : nullptr);
+  const auto restored =
+      shedder_.is_active() ? shedder_.finish_batch(summaries) : std::span<const tracker::FlowSummary>();
+  if (is_mirror_outdated_) return;
   if (!intake_.get_requests().empty()) queue_expected_replies(view.now);
-  if (shedder_.is_active()) router_.route_summaries(shedder_.finish_batch(summaries), view.now, owned_summaries_);
+  if (!restored.empty()) router_.route_summaries(restored, view.now, owned_summaries_);
   if (summaries.empty()) return;
   if (!flush_deadline_) flush_deadline_ = view.now + (is_busy_ ? kBusyFlushDelay : kFlushDelay);
   router_.route_summaries(summaries, view.now, owned_summaries_);
@@ -154,6 +175,10 @@ void TrackerWorker::process_summaries(std::span<const Datagram> datagrams, const
   if (view.rules == nullptr || !has_served_) {
     counters_[Counter::kSummaryDatagramsWithoutRules] += datagrams.size();
     if (view.rules == nullptr) return;
+    datagrams = {};
+  }
+  if (are_summaries_outdated_) {
+    counters_[Counter::kSummaryDatagramsReplayed] += datagrams.size();
     datagrams = {};
   }
   for (const Datagram& datagram : datagrams) {
@@ -188,8 +213,7 @@ void TrackerWorker::confirm_flows(const BatchView& view, bool is_late) {
 
 void TrackerWorker::resend_summaries(const BatchView& view) {
   if (!router_.is_resending() || view.rules == nullptr) return;
-  const Duration shortest_timeout = std::ranges::min(view.rules->get_spec().timeouts);
-  const size_t count = router_.resend_summaries(table_, view.now, shortest_timeout, owned_summaries_);
+  const size_t count = router_.resend_summaries(table_, view.now, get_shortest_timeout(view), owned_summaries_);
   counters_[Counter::kSummariesResent] += count;
   has_resent_summaries_ = count > 0;
   confirm_flows(view, true);

@@ -54,6 +54,9 @@ class TrackerWorker {
  private:
   void sample_summary_rate(Instant now);
   void follow_view(const BatchView& view);
+  /// Discards the unsent summaries and confirmations if `stall_duration` is at least the shortest idle timeout. Other
+  /// trackers may have established those flows, and their sessions may have expired.
+  void discard_outdated_output(Duration stall_duration, const BatchView& view);
   void process_mirror(std::span<const Datagram> datagrams, const BatchView& view, WorkerHandle& handle);
   void process_payloads(std::span<const ByteView> payloads, const BatchView& view);
   void process_summaries(std::span<const Datagram> datagrams, const BatchView& view);
@@ -84,6 +87,10 @@ class TrackerWorker {
   std::bitset<kNodeCountMax> usable_trackers_;
   Instant previous_batch_time_;
   Instant late_until_;  ///< Before this, input may have waited in a socket during a stall.
+  /// The port has not been empty since a stall of at least the shortest idle timeout. Its input proves no flow until it
+  /// is, or until `late_until_`. Mirrored packets still count as hits.
+  bool is_mirror_outdated_ = false;
+  bool are_summaries_outdated_ = false;
   std::optional<Instant> flush_deadline_;
   bool has_resent_summaries_ = false;  ///< In the outboxes.
   Instant rate_sample_time_;

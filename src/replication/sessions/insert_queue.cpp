@@ -23,6 +23,12 @@ InsertQueue::InsertQueue(Core& core)
 size_t InsertQueue::add(std::span<const SessionEntry> entries, InsertKind kind) {
   const bool is_adopted = kind == InsertKind::kAdopted;
   const size_t submission_size = std::max<size_t>(options_.chunk_bytes / kIpv4EntrySize / kSubmissionsPerChunk, 1);
+  // The tick of a process that has never been current may be from an old disk.
+  if (local_.summary.is_survivor()) {
+    const Tick tick = store_.get_state().clock.tick;
+    if (!additions_.empty() && additions_.back().tick == tick) additions_.pop_back();
+    additions_.push_back({tick, clock_.get_now()});
+  }
   size_t taken_count = 0;
   while (taken_count < entries.size()) {
     const auto is_strong_entry = [](const SessionEntry& entry) {
@@ -58,6 +64,7 @@ size_t InsertQueue::add(std::span<const SessionEntry> entries, InsertKind kind) 
 
 void InsertQueue::submit_inserts() {
   detect_clock_stop();
+  detect_expiry();
   if (get_entry_count() == 0) return;
   while (submitter_.take_completed()) {
   }
@@ -91,6 +98,16 @@ void InsertQueue::detect_clock_stop() {
   if (!local_.summary.is_current) return;
   if (!tick_periods_.empty() && tick < tick_periods_.back().tick) tick_periods_.clear();
   if (tick_periods_.empty() || tick != tick_periods_.back().tick) tick_periods_.push_back({tick, clock_.get_now()});
+}
+
+void InsertQueue::detect_expiry() {
+  if (additions_.empty()) return;
+  const Tick horizon = std::ranges::max(store_.get_state().clock.horizons);
+  for (; !additions_.empty(); additions_.pop_front()) {
+    const Addition& addition = additions_.front();
+    if (addition.tick > horizon && clock_.is_recent(addition.time, kProgressTimeout)) return;
+    if (addition.tick <= horizon) outdated_until_ = std::max(outdated_until_, addition.time + Duration(1));
+  }
 }
 
 void InsertQueue::drop_outdated() {

@@ -35,6 +35,8 @@ class InsertQueue {
 
   /// Notes from the log's ticks that more time has passed than the local clock shows, because that clock stood still.
   void detect_clock_stop();
+  /// Notes the flows that another tracker may have established, and that may have expired since. This needs no clock.
+  void detect_expiry();
   void drop_outdated();
 
   const ReplicaOptions& options_;
@@ -54,6 +56,13 @@ class InsertQueue {
   };
   /// Of the last ticks, oldest first.
   std::deque<TickPeriod> tick_periods_;
+  /// The last call of add() at one tick of this node's log, which the cluster had then reached.
+  struct Addition {
+    Tick tick;
+    Instant time;
+  };
+  /// Of the last kProgressTimeout, oldest first.
+  std::deque<Addition> additions_;
   /// The flows that were added before this instant are outdated, whatever the local clock says.
   Instant outdated_until_ = kNever;
   Instant send_time_ = kNever;

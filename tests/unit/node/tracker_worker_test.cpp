@@ -163,6 +163,30 @@ TEST_F(TrackerWorkerTest, ConfirmsTheHandshakesThatItSentToAFailedOwnerWithoutFu
   EXPECT_TRUE(run_until(0, 50ms, [&] { return submitted.size() == kHandshakeCount; }));
 }
 
+/// A run of a worker begins at the real time, so every advance of `view.now` counts as its stall.
+TEST_F(TrackerWorkerTest, ConfirmsNoFlowFromPacketsThatWaitedForTheShortestTimeout) {
+  mirror_handshakes(1000);
+  view.now += std::ranges::min(rules.get_spec().timeouts) + 5s;
+  bool has_new_handshake = false;
+  const Instant resume_time = view.now;
+  run_until(0, 500ms, [&] {
+    if (view.now > resume_time + 10ms && !std::exchange(has_new_handshake, true)) mirror_handshakes(1);
+    return false;
+  });
+  EXPECT_EQ(submitted.size(), 1);
+}
+
+TEST_F(TrackerWorkerTest, ConfirmsNoFlowFromSummariesThatWaitedForTheShortestTimeout) {
+  view.usable_trackers = 0b10;
+  mirror_handshakes(10'000);
+  run_until(0, 100ms, [] { return false; });
+  ASSERT_GT(get_summaries_of_worker_1().size(), 64);
+  submitted.clear();
+  view.now += std::ranges::min(rules.get_spec().timeouts) + 5s;
+  ASSERT_TRUE(run_until(1, 1s, [&] { return get_summaries_of_worker_1().empty(); }));
+  EXPECT_EQ(submitted.size(), 0);
+}
+
 TEST_F(TrackerWorkerTest, TakesAResentSummaryForNoSecondPacket) {
   for (const bool is_outbound : {false, true}) {
     network[cluster.nodes[0].packet_address].push_back(build_datagram(tracker::make_packet(

@@ -26,33 +26,6 @@ TEST(KnownClockIssues, FilterWhoseClockStoppedIsNotReadyWithAnOldTable) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(filter.lease.get_health(stopped_time), Health::kReady), "stopped_time");
 }
 
-TEST(KnownClockIssues, CutOffTrackerWhoseClockStoppedRevivesNoSession) {
-  constexpr NodeId kTracker = 3;
-  constexpr Duration kPauseDuration = 4s;
-  TestCluster cluster{3, 3};
-  cluster.options.roster.nodes.at(kTracker).kind = NodeKind::kNonVotingTracker;
-  cluster.limits.timeouts.fill(1s);
-  cluster.start_all();
-  for (const auto& [peer, node] : cluster.nodes) cluster.cut_link(kTracker, peer);
-  cluster.run_for(8s);
-  const std::array entries{
-      SessionEntry{{Address::from_ipv4(1), Address::from_ipv4(2)}, {.proof = ProofLevel::kStrong}}};
-  for (const NodeId tracker : {NodeId{0}, kTracker}) {
-    cluster.get_node(tracker).replica.submit_inserts(entries, InsertKind::kConfirmed, cluster.now);
-  }
-  auto paused = cluster.nodes.extract(kTracker);
-  const Instant resume_time = cluster.now + kPauseDuration;
-  ASSERT_TRUE(cluster.run_until([&] { return has_live_session(cluster, entries[0].key); }));
-  cluster.run_for(resume_time - cluster.now);
-  ASSERT_FALSE(has_live_session(cluster, entries[0].key));
-
-  paused.mapped()->clock_lag = kPauseDuration;
-  cluster.nodes.insert(std::move(paused));
-  cluster.cut_links.clear();
-  const bool is_revived = cluster.run_until([&] { return has_live_session(cluster, entries[0].key); }, 3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_revived), "is_revived");
-}
-
 TEST(KnownClockIssues, SessionExpiresWithinItsBoundAfterASlowRecovery) {
   constexpr auto kIdleTimeout = 1s;
   constexpr Duration kLoadDuration = 2s;
