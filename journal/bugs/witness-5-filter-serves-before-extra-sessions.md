@@ -16,9 +16,22 @@ A model tester (first) returned 5 warm filters with the same 1.2 million extra s
 against 4.3 to 6.3 s without the fix, on a loaded machine. One filter served alone for 9, 14 and 25 s. The wait should grow with the number of
 filters; more than 5 were not measured.
 
-**Still open:** A filter that is already in use when the holder appears catches up in place, and dropped those sessions beside it for 0.36 s
-at `max_sessions` = 2 million. `ReloadTest.FilterInUseFetchesExtraSessionsOrWithdrawsWithin250Milliseconds` is expected to fail. Withdrawing was
-considered and not built. The holder fetches from that filter in turn, so a symmetric rule withdraws both. An asymmetric one leaves the
-holder with the whole site's traffic while each other filter passes over the tables of all the rest.
-
 **Test:** `ReloadTest.ColdFilterFetchesExtraSessionsBeforeItServes`.
+
+## A filter that is already in use
+
+**Symptom:** It caught up in place, and dropped those sessions beside the holder for 0.36 s at `max_sessions` = 2 million.
+
+**Cause:** The holder fetches from that filter in turn, so nothing told which of the two should withdraw.
+
+**Fix:** A reload that keeps sessions names them with a random id, and a complete transfer passes the holder's ids on. A filter withdraws after 100 ms for a
+replacement with a strict superset of its ids and no older sessions or rules, so two never withdraw for each other. It returns after that one transfer, or when
+the holder fails. A transfer is repeated if its holder has gained a set.
+
+**Cost:** The holder carries the site for one pass over its table. A reply has one more field of wire version 2. This was not measured on real nodes.
+
+**Test:** `ReloadTest.FilterInUseFetchesExtraSessionsOrWithdrawsWithin250Milliseconds`, the tests after it, and `ExtraSessionTest`.
+
+**Still open:** Two filters that each reloaded with extra sessions, and came into use apart, have unrelated ids. Both stay in use while they fetch.
+Ordering them by their old versions is unsound, because they may be from two branches.
+`ReloadTest.FilterWithItsOwnExtraSessionsFetchesOthersOrWithdrawsWithin250Milliseconds` is expected to fail.

@@ -199,8 +199,9 @@ class SessionTable {
   /// with `restarts_timeouts` count as active at the new tick. One full pass, which also verifies every partition.
   void reset_for_reload(const ExpiryClock& clock, bool restarts_timeouts);
   /// Removes a partition's expired unconfirmed entries, and applies `action` to the others. Entries that have
-  /// overflowed from the end of the table to its start are removed only with `includes_wrapped`.
-  void resolve_unconfirmed(size_t partition_index, UnexpiredAction action, bool includes_wrapped);
+  /// overflowed from the end of the table to its start are removed only with `includes_wrapped`. Returns the
+  /// number of unexpired entries that remain outside the replicated table.
+  size_t resolve_unconfirmed(size_t partition_index, UnexpiredAction action, bool includes_wrapped);
   /// Returns the number of whole partitions within the first `hash_fraction` of the hash range.
   size_t count_partitions_below(double hash_fraction) const;
   /// Removes every entry, dirty ones too, and adopts any `clock`.

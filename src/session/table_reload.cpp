@@ -58,20 +58,25 @@ size_t SessionTable::count_partitions_below(double hash_fraction) const {
   return static_cast<size_t>(hash_fraction * bucket_count) >> table.partition_shift;
 }
 
-void SessionTable::resolve_unconfirmed(size_t partition_index, UnexpiredAction action, bool includes_wrapped) {
+size_t SessionTable::resolve_unconfirmed(size_t partition_index, UnexpiredAction action, bool includes_wrapped) {
   Implementation& table = *implementation_;
+  size_t kept_count = 0;
   table.visit_entries(partition_index, [&](Slot& slot, const PackedEntry& entry) {
-    if (!entry.state.has(SlotState::kLocalOnly) || entry.state.has(SlotState::kDirty)) return;
-    if (action != UnexpiredAction::kRemove && !entry.state.is_expired(table.clock)) {
-      if (action == UnexpiredAction::kMarkDirty) table.set_dirty_bit(slot);
+    if (!entry.state.has(SlotState::kLocalOnly)) return;
+    const bool is_dirty = entry.state.has(SlotState::kDirty);
+    if ((is_dirty || action != UnexpiredAction::kRemove) && !entry.state.is_expired(table.clock)) {
+      if (!is_dirty && action == UnexpiredAction::kMarkDirty) table.set_dirty_bit(slot);
+      ++kept_count;
       return;
     }
+    if (is_dirty) return;
     const uint64_t key_hash = entry.hash_key(table.hash);
     if (!includes_wrapped && table.slots.get_home_index(key_hash) > table.slots.get_bucket_index(slot)) return;
     // A corrupted key is left to the scan.
     if (table.slots.find(entry, key_hash).slot == &slot) table.try_reclaim(slot, entry, key_hash);
   });
   table.changes.flush_changes();
+  return kept_count;
 }
 
 }  // namespace seawall

@@ -1,8 +1,24 @@
 #include "replication/catch_up/extra_session_exchange.h"
 
+#include <algorithm>
+#include <iterator>
+
 #include "replication/catch_up/pace.h"
 
 namespace seawall::replication {
+namespace {
+
+/// Bounds a reply. Beyond it, one new id replaces all others.
+constexpr size_t kSetIdCountMax = size_t{2} * kNodeCountMax;
+
+void merge_set_ids(std::vector<uint64_t>& target, const std::vector<uint64_t>& source) {
+  if (std::ranges::includes(target, source)) return;
+  std::vector<uint64_t> merged;
+  std::ranges::set_union(target, source, std::back_inserter(merged));
+  target = std::move(merged);
+}
+
+}  // namespace
 
 ExtraSessionExchange::ExtraSessionExchange(Core& core)
     : table_(core.table),
@@ -29,6 +45,33 @@ void ExtraSessionExchange::handle_part(NodeId source, const ExtraSessionPart& pa
   ++transfer.request.partition_index;
   transfer.request_time = kNever;
   transfer.is_complete = part.is_last;
+  if (transfer.is_complete) merge_set_ids(local_.extra_set_ids, transfer.set_ids);
+}
+
+void ExtraSessionExchange::update_set_ids() {
+  const bool is_full = local_.extra_set_ids.size() > kSetIdCountMax;
+  if (is_full || (local_.summary.is_current && !local_.summary.has_extra_sessions)) local_.extra_set_ids.clear();
+  const uint64_t previous_count = std::exchange(extra_set_count_, store_.get_extra_set_count());
+  if (is_full || previous_count != extra_set_count_) merge_set_ids(local_.extra_set_ids, {environment_.draw_token()});
+}
+
+void ExtraSessionExchange::start_transfer(NodeId holder) {
+  transfers_[holder] = {.holder_incarnation = peers_.get_peer(holder).summary.incarnation,
+                        .request = {.nonce = environment_.draw_token()},
+                        .is_first = !local_.summary.has_extra_sessions,
+                        .set_ids = get_set_ids(holder)};
+}
+
+void ExtraSessionExchange::restart_outdated_transfers() {
+  SetIds expected_ids = local_.extra_set_ids;
+  for (const auto& [holder, transfer] : transfers_) {
+    if (peers_.can_fetch_from(holder) && !transfer.is_complete) merge_set_ids(expected_ids, transfer.set_ids);
+  }
+  for (const auto& [holder, transfer] : transfers_) {
+    if (!peers_.can_fetch_from(holder) || std::ranges::includes(expected_ids, get_set_ids(holder))) continue;
+    start_transfer(holder);
+    merge_set_ids(expected_ids, transfer.set_ids);
+  }
 }
 
 /// Two branches count their ticks apart, so the holder must be in this node's view.
@@ -41,28 +84,38 @@ bool ExtraSessionExchange::must_fetch_from(NodeId node) const {
 void ExtraSessionExchange::update_transfers() {
   local_.unfetched_holders.reset();
   local_.first_unfetched_holders.reset();
+  local_.superset_holders.reset();
+  update_set_ids();
   if (local_.summary.is_current || !peers_.is_filter(peers_.get_local_id())) return transfers_.clear();
   std::erase_if(transfers_, [this](const auto& item) {
     const auto& [holder, transfer] = item;
     return !must_fetch_from(holder) || transfer.holder_incarnation != peers_.get_peer(holder).summary.incarnation;
   });
   for (const RosterEntry& node : peers_.get_roster().nodes) {
-    if (!must_fetch_from(node.id) || !peers_.can_fetch_from(node.id)) continue;
-    const auto [position, is_new] = transfers_.try_emplace(node.id);
-    Transfer& transfer = position->second;
-    if (is_new) {
-      transfer = {.holder_incarnation = peers_.get_peer(node.id).summary.incarnation,
-                  .request = {.nonce = environment_.draw_token()},
-                  .is_first = !local_.summary.has_extra_sessions};
-    }
-    local_.unfetched_holders.set(node.id, !transfer.is_complete);
-    local_.first_unfetched_holders.set(node.id, !transfer.is_complete && transfer.is_first);
+    if (must_fetch_from(node.id) && peers_.can_fetch_from(node.id) && !transfers_.contains(node.id))
+      start_transfer(node.id);
+  }
+  restart_outdated_transfers();
+  for (const auto& [holder, transfer] : transfers_) {
+    if (transfer.is_complete || !peers_.can_fetch_from(holder)) continue;
+    const SetIds& holder_ids = get_set_ids(holder);
+    local_.unfetched_holders.set(holder);
+    local_.first_unfetched_holders.set(holder, transfer.is_first);
+    local_.superset_holders.set(
+        holder, holder_ids != local_.extra_set_ids && std::ranges::includes(holder_ids, local_.extra_set_ids));
   }
 }
 
 void ExtraSessionExchange::request_parts() {
+  // The transfers that bring a new set go first. The others bring only copies, unless a holder failed during one.
+  NodeSet holders;
+  for (const auto& [holder, transfer] : transfers_) {
+    holders.set(holder, local_.unfetched_holders.test(holder) &&
+                            !std::ranges::includes(local_.extra_set_ids, transfer.set_ids));
+  }
+  if (holders.none()) holders = local_.unfetched_holders;
   for (auto& [holder, transfer] : transfers_) {
-    if (!local_.unfetched_holders.test(holder) || clock_.is_recent(transfer.request_time, kPeerTimeout)) continue;
+    if (!holders.test(holder) || clock_.is_recent(transfer.request_time, kPeerTimeout)) continue;
     if (!clock_.poll_timer(step_time_, get_step_interval(Pace::kFull))) return;
     transfer.request_time = step_time_ = clock_.get_now();
     outbox_.send(holder, transfer.request, Channel::kBulk);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "replication/core/core.h"
 
@@ -11,6 +12,9 @@ namespace seawall::replication {
 /// A reload keeps the sessions that its snapshot lacks as dirty entries, which are in no batch and no snapshot. A
 /// filter that is not current fetches them from each such node on its branch, one partition at a time. They are then
 /// its own extra sessions: it forwards them, offers them to other filters and resubmits them.
+///
+/// A node names the extra sessions that a reload has kept with a random set id. A complete transfer adds the ids that
+/// the holder had at its start. The ids thus show which of two filters has all extra sessions of the other.
 class ExtraSessionExchange {
  public:
   explicit ExtraSessionExchange(Core& core);
@@ -22,15 +26,24 @@ class ExtraSessionExchange {
   void request_parts();
 
  private:
+  using SetIds = std::vector<uint64_t>;
+
   struct Transfer {
     uint64_t holder_incarnation = 0;
     ExtraSessionRequest request;
     bool is_first = false;          ///< See LocalState::first_unfetched_holders.
     Instant request_time = kNever;  ///< kNever until `request` has been sent.
     bool is_complete = false;
+    SetIds set_ids;  ///< The holder's, at the start.
   };
 
   [[nodiscard]] bool must_fetch_from(NodeId node) const;
+  [[nodiscard]] const SetIds& get_set_ids(NodeId node) const { return peers_.get_peer(node).extra_set_ids; }
+  /// Draws a set id after a reload that kept extra sessions.
+  void update_set_ids();
+  void start_transfer(NodeId holder);
+  /// Restarts a transfer whose holder has gained a set that no running transfer will bring.
+  void restart_outdated_transfers();
 
   const SessionTable& table_;
   Environment& environment_;
@@ -40,6 +53,7 @@ class ExtraSessionExchange {
   LocalState& local_;
   Outbox& outbox_;
   std::map<NodeId, Transfer> transfers_;
+  uint64_t extra_set_count_ = 0;
   Instant step_time_ = kNever;
 };
 

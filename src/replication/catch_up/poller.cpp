@@ -33,7 +33,7 @@ void Poller::handle_poll(NodeId source, const Poll& poll) {
   peers_.record_poll(source, poll);
   const std::optional<StreamStatus> stream = stream_server_.handle_poll(source, poll);
   outbox_.send(source, Reply{local_.summarize(), poll.summary.incarnation, poll.send_time, table_.get_digest(),
-                             get_site_health(), stream});
+                             get_site_health(), stream, local_.extra_set_ids});
 }
 
 bool Poller::handle_reply(NodeId source, const Reply& reply) {

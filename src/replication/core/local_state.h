@@ -43,6 +43,10 @@ class LocalState {
   NodeSet unfetched_holders;
   /// The subset that offered them before this filter had any. The others may hold only copies of its own.
   NodeSet first_unfetched_holders;
+  /// The subset that has every set of extra sessions that this filter has, and another one.
+  NodeSet superset_holders;
+  /// Written by ExtraSessionExchange: the sets of extra sessions that this node holds completely, in ascending order.
+  std::vector<uint64_t> extra_set_ids;
   /// Written by Drain: this drained filter serves as a degraded one, because it knows of no replacement.
   bool is_standby = false;
   bool has_worker_backlog = false;

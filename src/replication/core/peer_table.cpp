@@ -161,6 +161,7 @@ void PeerTable::record_reply(NodeId source, const Reply& reply) {
   peer.answered_poll_time = reply.poll_send_time;
   peer.round_trip = clock_.get_now() - reply.poll_send_time;
   peer.site = reply.site;
+  peer.extra_set_ids = reply.extra_set_ids.value_or(std::vector<uint64_t>());
 }
 
 }  // namespace seawall::replication

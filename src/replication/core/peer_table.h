@@ -23,6 +23,7 @@ struct Peer {
   Instant answered_poll_time = kNever;
   Duration round_trip{};
   SiteHealth site;
+  std::vector<uint64_t> extra_set_ids;
 };
 
 /// The nodes of the roster, and what this node has heard from each.

@@ -33,6 +33,7 @@ NodeSet CatchUpGate::find_peers_ahead() const {
   // If a router has no filter, a holder of extra sessions does not wait for nodes that may have copied them from it.
   NodeSet nodes = local_.unfetched_holders;
   if (nodes.any() && has_unserved_router()) nodes = local_.first_unfetched_holders;
+  if (has_withdrawn_for_holder_) nodes = find_better_holders();
   for (const auto& [node, targets] : targets_) {
     const auto reached = reached_times_.find(node);
     const bool is_followed = reached != reached_times_.end() && clock_.is_recent(reached->second, kDiscoveryTime);
@@ -46,15 +47,29 @@ bool CatchUpGate::is_serving_filter(NodeId node) const {
   return peers_.is_filter(node) && peers_.is_answering(node) && peers_.get_peer(node).summary.health != Health::kDown;
 }
 
+bool CatchUpGate::is_replacement(NodeId node) const {
+  const std::optional<Routing>& routing = peers_.get_peer(node).summary.routing;
+  return is_serving_filter(node) && (!routing || (local_.routing.usable_routers & ~routing->usable_routers) == 0);
+}
+
+NodeSet CatchUpGate::find_better_holders() const {
+  NodeSet holders;
+  for (const NodeId filter : peers_.get_filters()) {
+    const Summary& summary = peers_.get_peer(filter).summary;
+    holders.set(filter, local_.superset_holders.test(filter) && is_replacement(filter) &&
+                            summary.applied >= store_.get_last_insert() &&
+                            summary.running_rule_version >= local_.summary.running_rule_version);
+  }
+  return holders;
+}
+
 bool CatchUpGate::must_withdraw() const {
   const auto is_overdue = [this](const Target& target) {
     return clock_.has_elapsed(target.time, has_sessions(target) ? kRuleSwapGrace : kPeerTimeout);
   };
   return std::ranges::any_of(targets_, [&](const auto& item) {
     const auto& [node, targets] = item;
-    const RouterSet routers = peers_.get_peer(node).summary.routing.value_or(local_.routing).usable_routers;
-    const bool is_replacement = is_serving_filter(node) && (local_.routing.usable_routers & ~routers) == 0;
-    return is_replacement && std::ranges::any_of(targets, is_overdue);
+    return is_replacement(node) && std::ranges::any_of(targets, is_overdue);
   });
 }
 
@@ -100,13 +115,17 @@ void CatchUpGate::update_gate() {
   // Filters that return together get time to catch up, so that the best one comes into use first.
   const bool has_waited =
       is_last_filter_ || (open_time_ != kNever && clock_.has_elapsed(open_time_, choose_return_delay()));
+  if (local_.superset_holders.none()) no_superset_time_ = now;
+  const bool has_better_holder = clock_.has_elapsed(no_superset_time_, kPeerTimeout) && find_better_holders().any();
+  has_withdrawn_for_holder_ =
+      local_.unfetched_holders.any() && (has_withdrawn_for_holder_ || (has_better_holder && !is_unused()));
   const bool is_behind = find_peers_ahead().any();
   is_last_filter_ = has_polled && is_behind && has_waited && has_unserved_router();
   if (has_polled && (!is_behind || is_last_filter_)) {
     is_open_ = true;
     // Each change publishes a lease, so the time advances in steps.
     if (clock_.has_elapsed(caught_up_time_, kDiscoveryTime + kPollInterval)) caught_up_time_ = now - kDiscoveryTime;
-  } else if (must_withdraw() || is_unused()) {
+  } else if (has_better_holder || must_withdraw() || is_unused()) {
     is_open_ = false;
   }
 }

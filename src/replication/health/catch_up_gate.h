@@ -44,6 +44,10 @@ class CatchUpGate {
   [[nodiscard]] bool has_sessions(const Target& target) const;
   [[nodiscard]] bool has_reached(const Target& target) const;
   [[nodiscard]] bool is_serving_filter(NodeId node) const;
+  /// Returns true if `node` is a serving filter that every router of this one can use.
+  [[nodiscard]] bool is_replacement(NodeId node) const;
+  /// Returns the replacements that have all the sessions and rules of this node, and extra sessions that it lacks.
+  [[nodiscard]] NodeSet find_better_holders() const;
   [[nodiscard]] bool must_withdraw() const;
   [[nodiscard]] bool is_unused() const;
   /// Returns true if no other filter is used at all, or by one of `past_routers_` that has a session with a voter.
@@ -63,6 +67,10 @@ class CatchUpGate {
   RouterSet past_routers_ = 0;  ///< The routers that have had a session with this process.
   /// The gate is open only because a router has no other filter.
   bool is_last_filter_ = false;
+  /// When this node last was fetching from none of LocalState::superset_holders.
+  Instant no_superset_time_ = kNever;
+  /// The gate has closed for a better holder. Until all transfers have ended, it then waits only for such holders.
+  bool has_withdrawn_for_holder_ = false;
 };
 
 }  // namespace seawall::replication

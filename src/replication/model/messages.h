@@ -147,6 +147,7 @@ struct Reply {
   uint64_t digest = 0;  ///< At `summary.applied`.
   SiteHealth site;
   std::optional<StreamStatus> stream;
+  Version2Field<std::vector<uint64_t>> extra_set_ids;  ///< See LocalState::extra_set_ids.
 };
 
 /// Answers a process that the roster at `version` does not list at its address. Needs wire version 2.

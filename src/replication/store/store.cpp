@@ -284,9 +284,11 @@ void Store::mark_verified() {
   table_.discard_suspect_entries();
   // Only now is the clock at least that of every part, so a session that expired during the transfer is not extra.
   if (std::exchange(may_have_extra_sessions_, false)) {
+    size_t extra_count = 0;
     for (size_t index = 0; index < table_.get_partition_count(); ++index) {
-      table_.resolve_unconfirmed(index, UnexpiredAction::kMarkDirty, /*includes_wrapped=*/true);
+      extra_count += table_.resolve_unconfirmed(index, UnexpiredAction::kMarkDirty, /*includes_wrapped=*/true);
     }
+    if (extra_count != 0) ++extra_set_count_;
   }
   // A batch whose sessions a snapshot part had already brought did not count as an insert.
   last_insert_ = std::max(last_insert_, snapshot_version_);

@@ -64,6 +64,8 @@ class Store {
   [[nodiscard]] uint64_t get_generation() const { return generation_; }
   /// Counts the occasions on which entries were marked dirty so that they are resubmitted.
   [[nodiscard]] uint64_t get_resubmission_count() const { return resubmission_count_; }
+  /// Counts the reloads that kept sessions which their snapshot lacked.
+  [[nodiscard]] uint64_t get_extra_set_count() const { return extra_set_count_; }
   [[nodiscard]] uint64_t get_roster_revision() const { return roster_revision_; }
 
   // ---- Log ----
@@ -152,6 +154,7 @@ class Store {
   uint64_t retained_incarnation_ = 0;
   uint64_t generation_ = 0;
   uint64_t resubmission_count_ = 0;
+  uint64_t extra_set_count_ = 0;
   uint64_t roster_revision_ = 0;
   bool was_verified_ = false;
   bool is_intact_ = false;

@@ -28,7 +28,7 @@ std::vector<SharedBytes> make_image_without_log(TestNode& node) {
 
 class ReloadTest : public testing::Test {
  protected:
-  ReloadTest() {
+  explicit ReloadTest(size_t filter_count = 2) : cluster(3, filter_count) {
     cluster.options.max_sessions = kCapacity;
     cluster.options.ring_bytes_max = 16384;
     cluster.options.chunk_bytes = 8192;
@@ -64,14 +64,18 @@ class ReloadTest : public testing::Test {
     for (const SharedBytes& record : image) EXPECT_TRUE(node.replica.restore_record(*record));
     return node;
   }
-  /// Leaves one tracker and kOtherFilter, and restores kFilter with 400 sessions that they lack.
-  TestNode& start_holder_of_extra_sessions() {
+  /// Leaves one tracker and half of the filters, from kOtherFilter on. Restores kFilter with sessions that they lack.
+  TestNode& start_holder_of_extra_sessions(size_t session_count = 400) {
     expire_sessions();
     decltype(cluster.nodes) survivors;
     survivors.insert(cluster.nodes.extract((cluster.get_primary() + 1) % 3));
-    survivors.insert(cluster.nodes.extract(kOtherFilter));
+    const size_t filter_count = cluster.options.roster.get_nodes(NodeKind::kFilter).count();
+    for (size_t index = 0; index < filter_count / 2; ++index)
+      survivors.insert(cluster.nodes.extract(static_cast<NodeId>(kOtherFilter + index)));
     cluster.run_for(400ms);
-    EXPECT_EQ(cluster.insert_sessions(400, ProofLevel::kStrong), 400);
+    EXPECT_EQ(cluster.insert_sessions(session_count / 2, ProofLevel::kStrong), session_count / 2);
+    if (session_count != 0) earlier_image = make_image_without_log(cluster.get_node(kFilter));
+    EXPECT_EQ(cluster.insert_sessions(session_count / 2, ProofLevel::kStrong), session_count / 2);
     const std::vector<SharedBytes> image = make_image_without_log(cluster.get_node(kFilter));
     cluster.nodes = std::move(survivors);
     cluster.run_for(1s);
@@ -90,7 +94,8 @@ class ReloadTest : public testing::Test {
     ASSERT_NE(cluster.get_primary(), primary);
   }
 
-  TestCluster cluster{3, 2};
+  TestCluster cluster;
+  std::vector<SharedBytes> earlier_image;  ///< With half of the holder's extra sessions.
 };
 
 TEST_F(ReloadTest, RunningFilterForwardsItsActiveSessionsThroughoutATurnover) {
@@ -233,7 +238,6 @@ TEST_F(ReloadTest, ColdFilterFetchesExtraSessionsBeforeItServes) {
   EXPECT_FALSE(cluster.run_until([&] { return !holder.lease.is_serving || !filter.lease.is_serving; }, 2s));
 }
 
-/// A known issue of the README.
 TEST_F(ReloadTest, FilterInUseFetchesExtraSessionsOrWithdrawsWithin250Milliseconds) {
   const TestNode& holder = start_holder_of_extra_sessions();
   cluster.link_delay = 10ms;  // Makes the transfer as long as that of a large table.
@@ -241,8 +245,39 @@ TEST_F(ReloadTest, FilterInUseFetchesExtraSessionsOrWithdrawsWithin250Millisecon
   const auto has_stopped_dropping = [&] {
     return !cluster.get_node(kOtherFilter).lease.is_serving || count_forwarded(kOtherFilter, kCapacity + 1, 400) == 400;
   };
+  EXPECT_TRUE(cluster.run_until(has_stopped_dropping, 250ms));
+}
+
+/// A known issue of the README.
+TEST_F(ReloadTest, FilterWithItsOwnExtraSessionsFetchesOthersOrWithdrawsWithin250Milliseconds) {
+  cluster.options.stored_rules = cluster.get_node(kFilter).running_rules;
+  const TestNode& holder = start_holder_of_extra_sessions();
+  const TestNode& filter = start_from_image(kOtherFilter, earlier_image);
+  cluster.cut_link(kFilter, kOtherFilter);
+  ASSERT_TRUE(cluster.run_until([&] { return holder.lease.is_serving && filter.lease.is_serving; }));
+  cluster.link_delay = 10ms;
+  cluster.cut_links.clear();
+  const auto has_stopped_dropping = [&] {
+    return !filter.lease.is_serving || count_forwarded(kOtherFilter, kCapacity + 1, 400) == 400;
+  };
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.run_until(has_stopped_dropping, 250ms)), "has_stopped_dropping");
   EXPECT_TRUE(cluster.run_until(has_stopped_dropping));
+}
+
+TEST_F(ReloadTest, FilterStaysInUseBesideAReloadedOneWithoutExtraSessions) {
+  const TestNode& reloaded = start_holder_of_extra_sessions(0);
+  cluster.link_delay = 10ms;
+  EXPECT_FALSE(cluster.run_until([&] { return !cluster.get_node(kOtherFilter).lease.is_serving; }));
+  EXPECT_TRUE(reloaded.lease.is_serving);
+}
+
+TEST_F(ReloadTest, FilterReturnsWhenTheHolderOfExtraSessionsDies) {
+  start_holder_of_extra_sessions();
+  cluster.link_delay = 10ms;
+  const TestNode& filter = cluster.get_node(kOtherFilter);
+  ASSERT_TRUE(cluster.run_until([&] { return !filter.lease.is_serving; }));
+  cluster.kill_node(kFilter);
+  EXPECT_TRUE(cluster.run_until([&] { return filter.lease.is_serving; }, 120ms));
 }
 
 TEST_F(ReloadTest, FilterConfirmsTheImageOfAVoterWithoutAPrimary) {
@@ -270,6 +305,40 @@ TEST_F(ReloadTest, ResubmissionsOfTwoNodesDoNotOverfillTheTable) {
   EXPECT_EQ(count_forwarded(kFilter, 1, kCapacity), kCapacity);
   EXPECT_EQ(cluster.get_node(kFilter).get_status().hold_remaining, 0s);
   expire_sessions();
+}
+
+/// Filters 4 to 6 are in use when kFilter returns with extra sessions.
+class ExtraSessionTest : public ReloadTest {
+ protected:
+  ExtraSessionTest() : ReloadTest(6) {
+    start_holder_of_extra_sessions();
+    cluster.link_delay = 10ms;
+  }
+
+  bool is_serving(NodeId id) { return cluster.get_node(id).lease.is_serving; }
+  bool has_all_sessions(NodeId id) { return count_forwarded(id, kCapacity + 1, 400) == 400; }
+};
+
+TEST_F(ExtraSessionTest, FiltersReturnAfterOneTransferAndStayInUse) {
+  ASSERT_TRUE(cluster.run_until([&] { return !is_serving(4) && !is_serving(5) && !is_serving(6); }));
+  ASSERT_TRUE(cluster.run_until([&] {
+    EXPECT_TRUE(is_serving(kFilter));
+    for (const NodeId id : {4, 5, 6}) EXPECT_TRUE(!is_serving(id) || has_all_sessions(id));
+    return has_all_sessions(4) && has_all_sessions(5) && has_all_sessions(6);
+  }));
+  cluster.run_for(200ms);
+  EXPECT_FALSE(cluster.run_until([&] { return !is_serving(3) || !is_serving(4) || !is_serving(5) || !is_serving(6); }));
+}
+
+TEST_F(ExtraSessionTest, FilterThatReachesOnlyACopyGetsAllSessions) {
+  for (const NodeId id : {5, 6}) cluster.cut_link(id, kFilter);
+  for (const NodeId id : {4, 5}) cluster.cut_link(id, 6);
+  ASSERT_TRUE(cluster.run_until([&] { return has_all_sessions(4); }));
+  cluster.run_for(250ms);
+  EXPECT_TRUE(cluster.run_until([&] {
+    EXPECT_TRUE(!is_serving(5) || has_all_sessions(5));
+    return is_serving(5);
+  }));
 }
 
 }  // namespace
