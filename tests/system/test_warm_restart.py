@@ -3,10 +3,12 @@
 seawall sessions import --> trackers --> filter-1, whose memory the test kills, damages or replaces
 """
 
+import contextlib
 import os
 import signal
 import subprocess
-from collections.abc import Callable
+import tomllib
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from local_cluster import SEAWALL, LocalCluster, pause_process, wait_until
@@ -54,6 +56,39 @@ def require_equal_tables(cluster: LocalCluster, session_count: int) -> None:
         )
 
     wait_until(are_equal)
+
+
+@contextlib.contextmanager
+def run_nodes(cluster: LocalCluster, memory_paths: dict[str, str]) -> Iterator[None]:
+    """Runs each node of `memory_paths` without `seawall up`, with that value of SEAWALL_MEMORY_FILE."""
+    with contextlib.ExitStack() as cleanup:
+        processes = []
+        for name, path in memory_paths.items():
+            command = [SEAWALL, name.split("-")[0], "--name", name, "--cluster", cluster.directory]
+            processes.append(subprocess.Popen(command, env={**os.environ, "SEAWALL_MEMORY_FILE": path}))
+            cleanup.enter_context(processes[-1])
+            cleanup.callback(processes[-1].kill)
+        cluster.wait_until_ready()
+        yield
+        for process in processes:
+            process.send_signal(signal.SIGINT)
+        assert {process.wait(30) for process in processes} == {0}
+
+
+def test_a_memory_file_that_a_run_did_not_use_hides_no_image(
+    create_cluster: Callable[..., LocalCluster], tmp_path: Path
+) -> None:
+    cluster = create_cluster("--filters", 1)
+    names = [node["name"] for node in tomllib.loads((cluster.directory / "cluster.toml").read_text())["node"]]
+    with contextlib.ExitStack() as cleanup:
+        files = {name: cleanup.enter_context(open(os.memfd_create(name), "rb")) for name in names}
+        memory_paths = {name: f"/proc/{os.getpid()}/fd/{file.fileno()}" for name, file in files.items()}
+        with run_nodes(cluster, memory_paths):
+            pass
+        with run_nodes(cluster, dict.fromkeys(names, "")):
+            cluster.run("sessions", "import", write_sessions(tmp_path / "sessions.csv", 100))
+        with run_nodes(cluster, memory_paths):
+            assert {node["session_count"] for node in cluster.get_nodes().values()} == {100}
 
 
 def test_an_upgrade_fetches_no_snapshot(cluster: LocalCluster) -> None:

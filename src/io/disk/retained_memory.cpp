@@ -125,11 +125,13 @@ uint64_t RetainedMemory::compute_checksum(const Header& header) const {
 
 std::optional<Bytes> RetainedMemory::load_checkpoint() const {
   if (header_->size > header_->checkpoint.size() || header_->checksum != compute_checksum(*header_) ||
-      std::chrono::abs(read_clock() - Instant(Duration(header_->store_time))) > kCheckpointAgeMax) {
+      std::chrono::abs(read_clock() - get_checkpoint_time()) > kCheckpointAgeMax) {
     return std::nullopt;
   }
   return Bytes(header_->checkpoint.begin(), header_->checkpoint.begin() + header_->size);
 }
+
+Instant RetainedMemory::get_checkpoint_time() const { return Instant(Duration(header_->store_time)); }
 
 void RetainedMemory::store_checkpoint(ByteView checkpoint) {
   if (checkpoint.size() > header_->checkpoint.size()) return;  // The stale checkpoint causes a cold start.

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/file_descriptor.h"
+#include "base/time.h"
 
 namespace seawall {
 
@@ -34,6 +35,8 @@ class RetainedMemory {
 
   /// Returns no value if the checkpoint is missing, torn, of another layout, or more than an hour old.
   std::optional<Bytes> load_checkpoint() const;
+  /// Returns when the checkpoint of load_checkpoint() was stored.
+  Instant get_checkpoint_time() const;
   /// Makes no system call. One thread calls it.
   void store_checkpoint(ByteView checkpoint);
   /// Sets everything to zero. What is committed stays so.

@@ -8,6 +8,7 @@
 #include "io/thread/thread_priority.h"
 #include "node/logging.h"
 #include "node/node_descriptor.h"
+#include "node/replica/cold_start_marker.h"
 #include "node/replica/key_check.h"
 #include "node/replica/replica_options.h"
 #include "node/replica/stall_monitor.h"
@@ -93,9 +94,11 @@ void ReplicaHost::commit_table_memory() {
 void ReplicaHost::load_table() {
   commit_table_memory();
   RetainedMemory* memory = state_.get_retained_memory();
-  if (memory != nullptr && try_warm_start(*memory, *replica_)) return;
+  const std::filesystem::path data_directory = state_.get_directory().get_data_directory(state_.get_node().name);
+  if (memory != nullptr && try_warm_start(*memory, *replica_, read_cold_start_time(data_directory))) return;
   start_reserver_thread();
   if (!state_.get_node().is_voter) return;
+  write_cold_start_time(data_directory, read_clock());
   if (!disk_.read_image([this](ByteView record) { return replica_->restore_record(record); })) {
     replica_->mark_image_unread();
   }

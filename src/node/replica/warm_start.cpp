@@ -7,9 +7,14 @@
 
 namespace seawall {
 
-bool try_warm_start(RetainedMemory& memory, replication::Replica& replica) {
+bool try_warm_start(RetainedMemory& memory, replication::Replica& replica, Instant cold_start_time) {
   const std::optional<Bytes> checkpoint = memory.load_checkpoint();
   if (!checkpoint) return false;
+  if (memory.get_checkpoint_time() < cold_start_time) {
+    spdlog::info("cold start: a later process of this node has run without the retained table");
+    memory.erase();
+    return false;
+  }
   const Instant start = read_clock();
   if (!replica.restore_checkpoint(*checkpoint, run_in_parallel)) {
     spdlog::info("cold start: the retained table does not match its checkpoint, as after a crash during a change");

@@ -6,7 +6,8 @@
 namespace seawall {
 
 /// Gives `replica` the table that the node's previous process left in `memory`, if it still has the digest of its
-/// checkpoint. Otherwise erases `memory` and returns false. No other thread may use the table meanwhile.
-bool try_warm_start(RetainedMemory& memory, replication::Replica& replica);
+/// checkpoint, and that is not from before `cold_start_time`. Otherwise erases `memory` and returns false. No other
+/// thread may use the table meanwhile.
+bool try_warm_start(RetainedMemory& memory, replication::Replica& replica, Instant cold_start_time);
 
 }  // namespace seawall
