@@ -29,6 +29,25 @@ def test_import_without_a_quorum_is_not_reported_as_refused(cluster: LocalCluste
     assert "may still be established" in result.stderr
 
 
+def test_import_trusts_no_table_that_is_not_current(cluster: LocalCluster, tmp_path: Path) -> None:
+    sessions = tmp_path / "sessions.csv"
+    cluster.run("sessions", "export", sessions)
+    sessions.write_text(sessions.read_text() + f"udp,{CLIENT},5000,{SERVER},27015,strong,udp\n")
+    cluster.run("sessions", "import", sessions)
+    wait_until(lambda: all(node["session_count"] == 1 for node in cluster.get_nodes().values()))
+    # tracker-1 cannot tell this pause from a partition, behind which the session may have expired.
+    other_pids = [node["pid"] for name, node in cluster.get_nodes().items() if name != "tracker-1"]
+    try:
+        for pid in other_pids:
+            pause_process(pid)
+        wait_until(lambda: cluster.get_nodes()["tracker-1"]["state"] == "degraded")
+        result = cluster.run("sessions", "import", sessions, expected_exit_code=1)
+    finally:
+        for pid in other_pids:
+            os.kill(pid, signal.SIGCONT)
+    assert "may still be established" in result.stderr
+
+
 def test_waiting_edit_is_cancelled_when_its_client_disconnects(cluster: LocalCluster) -> None:
     addition = {"add": [{"address": SERVER, "services": ["tcp/22"]}]}
     tracker_pids = [node["pid"] for node in cluster.get_nodes().values() if node["role"] == "tracker"]

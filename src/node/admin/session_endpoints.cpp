@@ -85,7 +85,12 @@ void keep_longer_classes(const SessionTable& table, const rules::Timeouts& timeo
 void establish_entries(AdminApi& api, const rules::Timeouts& timeouts, std::vector<SessionEntry>& entries) {
   constexpr Duration kStallTimeout = 3s;
   const SessionTable& table = api.get_context().get_table();
-  const auto erase_established = [&] {
+  bool was_current = false;
+  const auto erase_established = [&]() -> size_t {
+    // A table that is not current may hold sessions that have expired.
+    if (!was_current)
+      api.run_on_replica([&](replication::Replica& replica, Instant) { was_current = replica.is_current(); });
+    if (!was_current) return 0;
     return std::erase_if(entries, [&](const SessionEntry& entry) {
       const auto session = table.find(entry.key);
       return session && session->entry.value.proof >= entry.value.proof &&
@@ -118,8 +123,8 @@ void establish_entries(AdminApi& api, const rules::Timeouts& timeouts, std::vect
   replication::Status status;
   api.run_on_replica([&](replication::Replica& replica, Instant now) { status = replica.get_status(now); });
   erase_established();
-  if (entries.empty() || (status.adoptions_decided_after < start_time && submit_time < status.adoptions_decided_before))
-    return;
+  const bool is_decided = status.adoptions_decided_after < start_time && submit_time < status.adoptions_decided_before;
+  if (entries.empty() || (was_current && is_decided)) return;
   throw HttpError(kHttpUnavailable, fmt::format("no primary has answered for {} sessions, which may still be "
                                                 "established; check `seawall status` and import again",
                                                 entries.size()));
