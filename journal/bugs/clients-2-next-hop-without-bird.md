@@ -25,10 +25,9 @@ probed, and the mirror is not.
 `NextHopSelector.KeepsANextHopWithoutASessionWhileOnlyItForwards`. `test_stopping_bird_on_the_next_hop_moves_the_traffic_to_an_equal_router`
 checks the remedy for router-4.
 
-**Second fix,** for the sites under Cost: A filter leaves a `next_hop` that returns probes only for a router that is
-[verified](router-4-next-hop-cannot-forward.md) or has a better rank. A probe with another router's address as its source passes the filter's
-`rp_filter`, and needs no prefix. This costs up to 100 more packets/s, and with routers that are not verified the remedy for router-4 also needs `filters`
-set down. Test: `test_a_next_hop_without_bird_keeps_the_traffic_beside_a_router_with_only_a_default_route`.
+**Tried and withdrawn,** for the sites under Cost: Commit 7e38932 ranked the routers by verified probes, and by a probe with another router's address as its
+source, which passes `rp_filter`. See [carrier-1](carrier-1-router-in-a-user-namespace.md) and [carrier-3](carrier-3-ipv6-only-rules.md).
 
-**Still open:** If a firewall drops every probe, a filter cannot tell a stopped BIRD from a dead router.
-`test_a_next_hop_without_bird_keeps_the_traffic_if_no_probe_returns` now shows that case instead of `rp_filter`, and is marked as expected to fail.
+**Still open:** Those sites lose their diverted traffic if only `next_hop` reaches the servers.
+`test_a_next_hop_without_bird_keeps_the_traffic_if_no_probe_returns` and three cases of
+`test_a_next_hop_without_bird_keeps_the_traffic_beside_a_router_with_only_a_default_route` are marked as expected to fail.

@@ -1,4 +1,4 @@
-# A `next_hop` router that answers BFD but cannot forward stops all traffic (partly open)
+# A `next_hop` router that answers BFD but cannot forward stops all traffic (open)
 
 **Found by:** a model tester (router).
 
@@ -10,19 +10,13 @@ the status said "Players are protected."
 
 **Cause:** `NextHopSelector::record_session_change` takes a BFD session as evidence that the router forwards.
 
-**Fix:** A filter leaves such a router for one that passes its forwarding probes. That had been unsafe, because a router with old files returns probes by
-any default route, and a working `next_hop` may return none. Now `tunnels` returns a probe that it has checked from its own tunnel port, which makes the router
-verified. A filter leaves only a `next_hop` that was verified and then returns no probe of any prefix, and only for a verified router. With old files
-nothing moves.
+**Partial fix:** The manual and the tests run `create` before BIRD, which loses nothing. A device that is down remains open.
 
-**Cost:** The fault still loses 120 ms of traffic plus 30 ms per protected prefix. The other router is verified only for the first prefix, and its mirror is not.
-With two prefixes, each of three faults lost about 0.2 s, and the return nothing. After only 2 s without carrier, the return lost 0.5 s, probably while
-`next_hop` waited to repeat its ARP request.
+**Tried and withdrawn:** In commit 7e38932, `tunnels` returned a checked probe from its own tunnel port, and a filter left a `next_hop` that had stopped
+doing so for a router that still did. Each of three faults then lost about 0.2 s. But a route for the probed address moved traffic without a fault
+([carrier-2](carrier-2-route-for-the-probed-address.md)), and the script failed in containers ([carrier-1](carrier-1-router-in-a-user-namespace.md)).
 
-**Still open:** A filter that starts during the fault, or whose routers do not verify probes, cannot tell it from a working `next_hop` whose probes are
-dropped. Moving then could lose traffic without a fault.
-
-**Tried and withdrawn:** Commit 8dc527e returned each packet to the router that sent it. That passed this bug's test, but broke
+**Also withdrawn:** Commit 8dc527e returned each packet to the router that sent it. That passed this bug's test, but broke
 sites that follow the manual of 0.1.0, without any fault; see [returns-1](returns-1-output-bypassed-next-hop.md). A filter
 cannot tell whether a sending router has a path to the servers, so no rule based on the sender is right for every site.
 
@@ -31,5 +25,4 @@ them off after a restart of BIRD, and miss later faults. A probe that the router
 lost path to the servers.
 
 **Test:** `test_the_other_router_keeps_its_traffic_when_the_next_hop_router_cannot_forward` in
-`tests/interop/test_link_faults.py`, and `tests/unit/node/forwarding_probe_test.cpp`.
-`test_filters_that_restart_leave_a_next_hop_router_that_cannot_forward` is marked as expected to fail.
+`tests/interop/test_link_faults.py` and the two tests after it, marked as expected to fail.

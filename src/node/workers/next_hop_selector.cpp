@@ -64,23 +64,15 @@ bool NextHopSelector::has_other_router() const {
   return routers_.size() > 1 && std::ranges::any_of(routers_, &Router::is_configured_next_hop);
 }
 
-void NextHopSelector::check_forwarding(const std::function<ForwardingState(const Endpoint&)>& check_router) {
-  using enum ForwardingState;
-  const ForwardingState next_hop_state = check_router(configured_.tunnel_endpoint);
-  const Router* best = next_hop_state > kUnknown ? &configured_ : nullptr;
-  ForwardingState best_state = std::max(next_hop_state, kUnknown);
+void NextHopSelector::check_forwarding(const std::function<bool(const Endpoint&)>& is_forwarding) {
+  const Router* replacement = is_forwarding(configured_.tunnel_endpoint) ? &configured_ : nullptr;
   for (Router& router : routers_) {
     if (router.is_configured_next_hop) continue;
-    router.forwarding_state = check_router(router.tunnel_endpoint);
-    if (!router.is_selectable || router.forwarding_state <= best_state) continue;
-    best = &router;
-    best_state = router.forwarding_state;
+    router.is_forwarding = is_forwarding(router.tunnel_endpoint);
+    if (replacement == nullptr && router.is_forwarding && router.is_selectable) replacement = &router;
   }
   for (Router& router : routers_) {
-    // A `next_hop` that was never verified may forward although its probes are dropped.
-    const bool is_replaced = router.is_configured_next_hop ? next_hop_state == kFailed && best_state == kVerified
-                                                           : router.forwarding_state != kVerified;
-    router.replacement = is_replaced ? best : nullptr;
+    if (!router.is_configured_next_hop) router.replacement = router.is_forwarding ? nullptr : replacement;
   }
 }
 

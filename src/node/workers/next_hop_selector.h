@@ -5,14 +5,12 @@
 #include <functional>
 
 #include "config/cluster_config.h"
-#include "node/workers/forwarding_probe.h"
 
 namespace seawall {
 
 /// Selects where a filter sends its output: `next_hop`, or the same port of another router while `next_hop` is a router
-/// that has no BFD session with the filter, or to which the kernel refuses to send. Instead of another router that is
-/// not verified, it uses `next_hop` or else a router with a session, whichever has the better ForwardingState. Instead
-/// of a `next_hop` in ForwardingState::kFailed, it uses a verified router with a session.
+/// that has no BFD session with the filter, or to which the kernel refuses to send. Instead of another router that
+/// fails its forwarding check, it uses `next_hop` or a router with a session, if one of them passes.
 class NextHopSelector {
  public:
   explicit NextHopSelector(const ClusterConfig& cluster);
@@ -34,9 +32,9 @@ class NextHopSelector {
   /// Returns whether `next_hop` is one of several routers.
   bool has_other_router() const;
 
-  /// Calls `check_router` once for each router. One thread calls it periodically, so that the results precede
+  /// Calls `is_forwarding` once for each router. One thread calls it periodically, so that the results precede
   /// the end of a BFD session.
-  void check_forwarding(const std::function<ForwardingState(const Endpoint&)>& check_router);
+  void check_forwarding(const std::function<bool(const Endpoint&)>& is_forwarding);
 
   /// Any thread may call it.
   const Endpoint& get_next_hop() const {
@@ -54,8 +52,8 @@ class NextHopSelector {
     std::atomic<bool> is_candidate = false;   ///< It is `next_hop`, or the BFD sessions could once have selected it.
     std::atomic<bool> is_tried = false;       ///< See try_other_router.
     std::atomic<bool> is_selectable = false;  ///< It had a session at the last change while the filter was serving.
-    ForwardingState forwarding_state = ForwardingState::kUnknown;
-    std::atomic<const Router*> replacement = nullptr;  ///< The router that check_forwarding prefers to this one.
+    bool is_forwarding = false;               ///< The result of the last forwarding check.
+    std::atomic<const Router*> replacement = nullptr;  ///< A router that passed that check, if this one failed it.
   };
 
   Router configured_;  ///< Holds only `next_hop`, which need not be in routers_.

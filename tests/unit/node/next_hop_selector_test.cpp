@@ -5,8 +5,6 @@
 namespace seawall {
 namespace {
 
-using enum ForwardingState;
-
 const Endpoint kFirstRouter = parse_endpoint("192.0.2.1:4789");
 const Endpoint kSecondRouter = parse_endpoint("192.0.2.2:4789");
 
@@ -68,9 +66,9 @@ TEST(NextHopSelector, KeepsANextHopWithoutASessionWhileOnlyItForwards) {
   NextHopSelector selector(make_cluster(kFirstRouter));
   selector.record_session_change(1, true, true);
   for (const bool is_each_forwarding : {true, false}) {
-    selector.check_forwarding([](const Endpoint& router) { return router == kFirstRouter ? kVerified : kUnknown; });
+    selector.check_forwarding([](const Endpoint& router) { return router == kFirstRouter; });
     EXPECT_EQ(selector.get_next_hop(), kFirstRouter);
-    selector.check_forwarding([&](const Endpoint&) { return is_each_forwarding ? kVerified : kUnknown; });
+    selector.check_forwarding([&](const Endpoint&) { return is_each_forwarding; });
     EXPECT_EQ(selector.get_next_hop(), kSecondRouter);
   }
 }
@@ -81,7 +79,7 @@ TEST(NextHopSelector, PrefersAForwardingRouterWithASessionAfterTheNextHopFails) 
   cluster.routers.push_back({third_router.address});
   NextHopSelector selector(cluster);
   const auto check_next_hop = [&] {
-    selector.check_forwarding([&](const Endpoint& router) { return router == third_router ? kReturned : kUnknown; });
+    selector.check_forwarding([&](const Endpoint& router) { return router == third_router; });
     return selector.get_next_hop();
   };
   for (const size_t router_index : {0, 1, 2}) selector.record_session_change(router_index, true, true);
@@ -93,37 +91,6 @@ TEST(NextHopSelector, PrefersAForwardingRouterWithASessionAfterTheNextHopFails) 
   selector.record_session_change(2, true, true);
   selector.record_session_change(2, false, /*is_serving=*/false);
   EXPECT_EQ(check_next_hop(), third_router);
-}
-
-Endpoint select_by_states(NextHopSelector& selector, ForwardingState first_state, ForwardingState second_state) {
-  selector.check_forwarding(
-      [&](const Endpoint& router) { return router == kFirstRouter ? first_state : second_state; });
-  return selector.get_next_hop();
-}
-
-TEST(NextHopSelector, LeavesANextHopWithASessionOnlyIfItFailedAndAnotherIsVerified) {
-  NextHopSelector selector(make_cluster(kFirstRouter));
-  for (const size_t router_index : {0, 1}) selector.record_session_change(router_index, true, true);
-  for (const ForwardingState first_state : {kFailed, kUnknown, kAlive, kReturned, kVerified}) {
-    for (const ForwardingState second_state : {kFailed, kUnknown, kAlive, kReturned, kVerified}) {
-      EXPECT_EQ(select_by_states(selector, first_state, second_state),
-                first_state == kFailed && second_state == kVerified ? kSecondRouter : kFirstRouter);
-    }
-  }
-  selector.record_session_change(1, false, true);
-  EXPECT_EQ(select_by_states(selector, kFailed, kVerified), kFirstRouter);
-}
-
-TEST(NextHopSelector, LeavesALiveNextHopWithoutASessionOnlyForAVerifiedOrBetterRouter) {
-  NextHopSelector selector(make_cluster(kFirstRouter));
-  selector.record_session_change(1, true, true);
-  for (const ForwardingState first_state : {kReturned, kVerified}) {
-    EXPECT_EQ(select_by_states(selector, first_state, kReturned), kFirstRouter);
-    EXPECT_EQ(select_by_states(selector, first_state, kVerified), kSecondRouter);
-  }
-  EXPECT_EQ(select_by_states(selector, kAlive, kAlive), kFirstRouter);
-  EXPECT_EQ(select_by_states(selector, kAlive, kReturned), kSecondRouter);
-  EXPECT_EQ(select_by_states(selector, kFailed, kFailed), kSecondRouter);
 }
 
 TEST(NextHopSelector, KeepsANextHopThatIsNoRouter) {
