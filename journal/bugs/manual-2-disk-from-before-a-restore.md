@@ -1,4 +1,4 @@
-# manual-2: A machine that was off during a restore undid later changes
+# manual-2: A machine that was off during a restore undoes later changes (open)
 
 **Found by:** a model tester (manual).
 
@@ -8,23 +8,25 @@ The site activated that disk's version 9, and lost a server that was added after
 **Cause:** `RuleCoordinator::supersedes_highest_rules` orders sets by their views. A restored cluster keeps its id, but its
 views start again, so the old set seems to be the later one. It also yields to a tracker that has activated a higher set.
 
-**Fix:** Three parts:
+**Not fixed.** Three rules were considered:
 
-- A recovery in which no answering node has a table takes its epoch from the wall clock, so the views of a restored cluster follow
-  those of any old disk. That also keeps the restored sessions if the old disk returns at a restart of the whole site.
-- A set that a tracker has activated overrides only a pending set of a later view, and no longer an active one.
-- The returning node's history can have other content under the restored cluster's numbers. The node now compares the time of
-  each entry with the change log. It serves no entry whose number was reused, and a rollback without a version skips the abandoned ones.
+- *A set of the primary's own view supersedes any other.* It holds only until the next view change, and not against a
+  tracker's disk.
+- *A forced recovery from empty disks takes its epoch from the wall clock.* It survives view changes, but not a tracker's
+  disk either, and it changes which session table wins.
+- *An edit after the recovery also supersedes an activated set.* The same disks arise when the operator recovers from an
+  outdated `rules.toml` and makes one edit before the only current tracker returns. That edit would then erase the whole
+  inventory, whereas today the edit is lost. See [edits-4](edits-4-restored-file-supersedes.md).
 
-An unchanged backup still yields to a higher set, as [edits-4](edits-4-restored-file-supersedes.md) requires.
+Both histories have confirmed changes, and only the operator knows which is meant. A fix needs a restore that marks itself,
+such as by a new cluster id. Until then, the manual says to remove that node's `data` before it starts.
 
-A new cluster id at each restore was rejected without being built: it protects only operators who use a new procedure.
+**Attempt:** Commit 148b8d2 built the last two rules together. It fixed this bug, but a site that starts empty then outranked the
+real disks: it [erased an inventory](epochs-1-expired-block-erases-the-inventory.md) and
+[discarded every image](epochs-2-empty-table-outranks-the-images.md). Those losses are worse, so both rules were undone.
 
-**Cost:** Both histories have confirmed changes, and now the later one always wins. An operator may force a recovery with empty disks and
-an outdated `rules.toml`, and make one edit. A returning tracker then no longer brings back the inventory. Its history still has it, within
-the usual limits, for `rules show` and `rollback VERSION --servers replace`. The removal of an expired block counts as an edit.
+Its third part stays. A node compares each entry of its history with the change log, serves no entry whose number was reused, and
+skips abandoned entries in a rollback without a version. See [epochs-3](epochs-3-reused-initial-version.md).
 
-The order depends on the wall clock at the restore being later than at the cluster's first start, plus 1 s for each recovery since. If it is
-not, the old set can still win. Epochs of new clusters have ten digits. No format changes.
-
-**Test:** `RestoreTest` and `test_a_disk_from_before_a_restore_undoes_no_change`, each with a returning voter and a returning filter.
+**Test:** `RestoreTest.DiskFromBeforeARestoreUndoesNoEdit`, its variant with a power cycle, and
+`test_a_disk_from_before_a_restore_undoes_no_change`. They are expected to fail.

@@ -137,9 +137,6 @@ class Node final : private replication::Environment {
   [[nodiscard]] size_t get_queued_bytes(NodeId target, replication::Channel channel) const override;
   void apply_roster(const replication::Roster& roster) override;
   uint64_t draw_random() override { return random_.draw_bits(); }
-  [[nodiscard]] int64_t read_wall_time() const override {
-    return read_local_clock().time_since_epoch() / std::chrono::seconds(1);
-  }
   void load_rules(const replication::RuleSet& rule_set) override;
   /// The simulated operators send no edits, so a batch only renumbers its base.
   void edit_rules(const replication::RuleEditBatch& batch) override;

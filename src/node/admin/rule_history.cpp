@@ -6,6 +6,7 @@
 
 #include "io/http/admin_client.h"
 #include "io/http/cluster_status.h"
+#include "node/replica/rule_batch_editor.h"
 #include "rules/codec.h"
 #include "rules/push_merge.h"
 #include "storage/rule_store.h"
@@ -51,8 +52,10 @@ bool is_abandoned(const rules::ChangeLog& log, const replication::RuleSet& entry
 
 bool is_version_reused(const rules::ChangeLog& log, const replication::RuleSet& entry) {
   const rules::ChangeRecord* record = find_last_record(log, entry);
-  return record != nullptr && record->version == entry.id.version && !record->summary.empty() &&
-         record->time != entry.push_time;
+  if (record == nullptr || record->version != entry.id.version) return false;
+  if (!record->summary.empty()) return record->time != entry.push_time;
+  // The record with which the log began has no time. Its request_id is INT64_MAX unless it names an initial set.
+  return record->request_id != INT64_MAX && record->request_id != derive_initial_record_id(entry.id);
 }
 
 uint64_t find_previous_policy(AdminApi& api, const rules::ChangeLog& log, rules::ServerChoice server_choice) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <ctime>
 #include <future>
 #include <map>
 #include <mutex>
@@ -68,7 +67,6 @@ class ReplicaHost final : private replication::Environment {
   }
   void apply_roster(const replication::Roster& roster) override;
   uint64_t draw_random() override;
-  int64_t read_wall_time() const override { return std::time(nullptr); }
   void load_rules(const RuleSet& rule_set) override { rules_.load_rules(rule_set); }
   void store_rules(const RuleSet& rule_set) override;
   void activate_rules(const RuleSet& rule_set) override;

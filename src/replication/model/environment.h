@@ -76,8 +76,6 @@ class Environment {
   virtual uint64_t draw_random() = 0;
   /// Returns a random number above 1, so that 0 and 1 can mean "none" and "unknown".
   uint64_t draw_token() { return draw_random() | 2U; }
-  /// Returns seconds since 1970. It only sets the first epoch of a cluster that starts without any session table.
-  [[nodiscard]] virtual int64_t read_wall_time() const { return 0; }
 
   // ---- Rule sets ----
 

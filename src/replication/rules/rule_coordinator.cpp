@@ -65,11 +65,7 @@ std::optional<bool> RuleCoordinator::supersedes_highest_rules(const RuleSetId& l
   const auto has_activated = [&](const RosterEntry& node) {
     return node.kind != NodeKind::kFilter && peers_.get_peer(node.id).summary.active_rules > later;
   };
-  if (later.view <= highest_known_.view) return false;
-  // A pending set has no confirmed change, so it yields to an activated one. Two activated sets conflict only after a
-  // forced recovery, in which the operator has given up the earlier one.
-  const bool is_pending = later != store_.get_state().active_rules;
-  if (is_pending && std::ranges::any_of(peers_.get_roster().nodes, has_activated)) return false;
+  if (later.view <= highest_known_.view || std::ranges::any_of(peers_.get_roster().nodes, has_activated)) return false;
   // The initial set of a cluster whose disks were empty has no edits, nor has a set without a change log.
   if (const RuleSet& held = library_.fetch_content(later).rule_set; held.content) {
     return held.change_log != nullptr && !held.is_initial();

@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace seawall::replication {
-namespace {
-
-/// Leaves epochs for later recoveries, even if the wall clock is far ahead.
-constexpr int64_t kFirstEpochMax = 4'000'000'000;
-
-}  // namespace
 
 ViewChangeInitiator::ViewChangeInitiator(Core& core, Subscriber& subscriber, const SnapshotLoader& loader)
     : options_(core.options),
@@ -179,16 +173,8 @@ void ViewChangeInitiator::run_pre_vote() {
   // Every answer has already raised this node's fence to its own.
   const View& highest = view_.get_fence();
   const uint64_t id = environment_.draw_token();
-  view_.start_election(is_recovery_ ? View{choose_recovery_epoch(), 0, id}
-                                    : View{highest.epoch, highest.count + 1, id});
+  view_.start_election(is_recovery_ ? View{highest.epoch + 1, 0, id} : View{highest.epoch, highest.count + 1, id});
   enter_phase(Phase::kFence);
-}
-
-uint32_t ViewChangeInitiator::choose_recovery_epoch() const {
-  const bool has_table =
-      std::ranges::any_of(answers_, [](const auto& item) { return item.second.summary.stored.is_set(); });
-  const int64_t epoch_min = has_table ? 0 : std::clamp<int64_t>(environment_.read_wall_time(), 0, kFirstEpochMax);
-  return std::max(view_.get_fence().epoch + 1, static_cast<uint32_t>(epoch_min));
 }
 
 void ViewChangeInitiator::run_fence() {

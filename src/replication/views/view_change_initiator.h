@@ -69,9 +69,6 @@ class ViewChangeInitiator {
   [[nodiscard]] Quorum classify_quorum() const;
   /// Returns true once a recovery has waited long enough for the nodes that have not answered.
   bool has_waited_for_others(Duration interval);
-  /// Returns the epoch of a recovery view. If no answering node has a table, as in a restore, no answer shows which
-  /// epochs the cluster has used. The wall clock then orders the view after those of any disk that returns later.
-  [[nodiscard]] uint32_t choose_recovery_epoch() const;
   [[nodiscard]] std::optional<NodeId> choose_source() const;
   /// Returns true if this node now stores all that `source` does.
   bool adopt_tail(const Answer& source);

@@ -47,8 +47,6 @@ void TestNode::append_to_image(ImageId image, SharedBytes record) {
 
 uint64_t TestNode::draw_random() { return cluster_.random(); }
 
-int64_t TestNode::read_wall_time() const { return cluster_.now.time_since_epoch() / 1s; }
-
 void TestNode::load_rules(const RuleSet& rule_set) {
   inputs_.emplace_back([this, rule_set](Instant) {
     const auto limits =

@@ -32,7 +32,6 @@ class TestNode final : public Environment {
   [[nodiscard]] size_t get_queued_bytes(NodeId /*target*/, Channel /*channel*/) const override { return 0; }
   void apply_roster(const Roster& /*roster*/) override {}
   uint64_t draw_random() override;
-  [[nodiscard]] int64_t read_wall_time() const override;
   void load_rules(const RuleSet& rule_set) override;
   void store_rules(const RuleSet& rule_set) override;
   void activate_rules(const RuleSet& rule_set) override;

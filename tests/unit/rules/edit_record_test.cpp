@@ -215,6 +215,17 @@ TEST_F(EditRecordTest, NewCopyRemovesAServerThatARollbackKept) {
   EXPECT_THAT(get_servers(), ElementsAre(alice));
 }
 
+// A known issue of the README. The endpoint sends an initial set with the log that record_initial_file() makes.
+TEST_F(EditRecordTest, NewCopyRemovesAServerThatARollbackToVersion1Kept) {
+  start_cluster({});
+  const Push rollback = make_rollback();
+  editor = RuleEditor(make_spec(3, {alice, bob}), {});
+  ASSERT_EQ(apply_operation(rollback).error, "");
+  ASSERT_THAT(get_servers(), ElementsAre(alice, bob));
+  ASSERT_EQ(push_copy({alice}), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_servers(), ElementsAre(alice)), "get_servers");
+}
+
 TEST_F(EditRecordTest, UndoneRollbackToAnUnrecordedVersionMarksNoServer) {
   editor = RuleEditor(make_spec(3, {alice}), {});
   ASSERT_EQ(push_copy({alice, bob}), "");
