@@ -28,9 +28,4 @@ inline bool may_hold_client_sockets(const CompiledService& service) {
   return service.ports.last - service.ports.first >= kEphemeralRangeWidthMin;
 }
 
-/// Returns whether a UDP flow of `service` is probably the server's own request, such as a DNS look-up.
-inline bool is_request_to_reflector(const CompiledService& service, uint16_t remote_port) {
-  return may_hold_client_sockets(service) && is_reflector_port(remote_port);
-}
-
 }  // namespace seawall::rules

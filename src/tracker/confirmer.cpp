@@ -1,7 +1,5 @@
 #include "tracker/confirmer.h"
 
-#include "rules/reflector_ports.h"
-
 namespace seawall::tracker {
 namespace {
 
@@ -62,12 +60,6 @@ std::optional<Confirmation> Confirmer::confirm_flow(const FlowSummary& summary, 
   const rules::CompiledPrefix* prefix = rules.find_prefix(key.server);
   if (prefix == nullptr || prefix->mode == rules::Mode::kBypass) return std::nullopt;
   const auto& service = rules.find_server(*prefix, key.server).policy->find_service(key.transport, key.server_port);
-  // The two replies of a DNS look-up make an exchange, and its idle session would use the quota of the service's
-  // clients.
-  if (proof == Proof::kExchange && service.is_open && rules::is_request_to_reflector(service, key.remote_port) &&
-      !evidence.has_lasted_one_second()) {
-    return std::nullopt;
-  }
   Confirmation confirmation{key, ProofLevel::kStrong, static_cast<uint8_t>(service.timeout_class), false, proof};
 
   const bool is_observed = prefix->mode == rules::Mode::kObserve;

@@ -170,8 +170,6 @@ Proof FlowEvidence::find_strong_proof(Transport transport) const {
   return Proof::kNone;
 }
 
-bool FlowEvidence::has_lasted_one_second() const { return is_confirmed_ || timer_ >= kTimerSecond; }
-
 bool FlowEvidence::is_mature() const { return is_confirmed_ && two_way_age_ >= kMatureAge; }
 
 bool FlowEvidence::try_repair(const FlowSummary& summary) {

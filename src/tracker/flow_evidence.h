@@ -57,8 +57,6 @@ class FlowEvidence {
   bool has_both_directions() const { return has_server_packet_ && has_remote_packet_; }
   /// A server packet, and two remote packets that differ or are 1 s apart.
   bool has_exchange() const { return has_server_packet_ && has_second_remote_packet_; }
-  /// A UDP flow was confirmed before, or its first remote packet is at least 1 s old.
-  bool has_lasted_one_second() const;
   /// The flow has run both ways for 10 s.
   bool is_mature() const;
   /// The server's SYN was seen, for this proof or an earlier one, so the flow is not adopted in mid-stream.

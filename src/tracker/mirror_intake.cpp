@@ -32,7 +32,7 @@ Counter get_direction_counter(bool is_outbound) {
 /// Returns whether the protected end of a UDP flow is its client. A missing inbound packet would be no evidence of
 /// that, because the mirror may have lost it.
 bool is_client_socket(const SessionKey& key, const rules::CompiledService& service) {
-  return !service.is_open || rules::is_request_to_reflector(service, key.remote_port);
+  return !service.is_open || (rules::may_hold_client_sockets(service) && rules::is_reflector_port(key.remote_port));
 }
 
 }  // namespace

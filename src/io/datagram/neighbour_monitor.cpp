@@ -5,6 +5,7 @@
 
 #include <cerrno>
 #include <system_error>
+#include <utility>
 
 namespace seawall {
 namespace {
@@ -33,13 +34,14 @@ NeighbourMonitor::NeighbourMonitor() : socket_(socket(AF_NETLINK, SOCK_RAW | SOC
 
 bool NeighbourMonitor::check_for_change(const Address& address) {
   constexpr int kReadCountMax = 64;
-  bool has_changed = false;
+  bool has_changed = std::exchange(has_backlog_, false);
   for (int read_count = 0; read_count < kReadCountMax; ++read_count) {
     NotificationPrefix notification{};
     const ssize_t size = recv(socket_.get(), &notification, sizeof(notification), MSG_DONTWAIT);
     if (size < 0 && errno == EAGAIN) return has_changed;
     has_changed = has_changed || size < 0 || notification.may_concern(address);  // ENOBUFS reports lost notifications.
   }
+  has_backlog_ = true;
   return true;
 }
 

@@ -18,6 +18,8 @@ class NeighbourMonitor {
 
  private:
   FileDescriptor socket_;
+  /// The last call left notifications queued. After an overflow, the kernel drops new ones until the queue is empty.
+  bool has_backlog_ = false;
 };
 
 }  // namespace seawall

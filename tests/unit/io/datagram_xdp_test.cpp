@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "io/datagram/neighbour_monitor.h"
 #include "veth_fixture.h"
 
 namespace seawall {
@@ -38,6 +39,12 @@ class XdpPortTest : public VethTest {
       ASSERT_NO_FATAL_FAILURE(expect_delivery(*outer_port, *ports[0], payloads));
       ASSERT_NO_FATAL_FAILURE(expect_delivery(*ports[0], *outer_port, payloads));
     }
+  }
+
+  static void change_unrelated_neighbour(int change_count) {
+    run_shell(fmt::format(
+        "seq {} | sed 's/.*\\(.\\)/neighbour replace 192.0.2.9 lladdr 02:00:00:00:09:0\\1 dev inner/' | ip -batch -",
+        change_count));
   }
 
   bool wait_for_path(PacketPath path) {
@@ -149,10 +156,8 @@ TEST_F(XdpPortTest, FollowsAChangeOfTheNeighboursMacAddressWithTheNextBatch) {
     ASSERT_NO_FATAL_FAILURE(expect_delivery(*ports[0], *outer_port, {payload}));
     const std::string mac_address = fmt::format("02:00:00:00:77:{:02x}", unrelated_count % 256);
     run_in_outer_namespace([&] { run_shell(fmt::format("ip link set outer address {}", mac_address)); });
-    run_shell(
-        fmt::format("(seq {} | sed 's/.*\\(.\\)/neighbour replace 192.0.2.9 lladdr 02:00:00:00:09:0\\1 dev inner/'; "
-                    "echo neighbour replace 192.0.2.1 lladdr {} dev inner) | ip -batch -",
-                    unrelated_count, mac_address));
+    change_unrelated_neighbour(unrelated_count);
+    run_shell(fmt::format("ip neighbour replace 192.0.2.1 lladdr {} dev inner", mac_address));
     ASSERT_NO_FATAL_FAILURE(expect_delivery(*ports[0], *outer_port, {payload})) << unrelated_count;
   }
   EXPECT_TRUE(wait_for_status([&](const PortGroupStatus& /*status*/) {
@@ -160,6 +165,17 @@ TEST_F(XdpPortTest, FollowsAChangeOfTheNeighboursMacAddressWithTheNextBatch) {
     expect_delivery(*ports[0], *outer_port, {payload});
     return count_kernel_datagrams() == count;
   }));
+}
+
+TEST_F(XdpPortTest, ReportsANeighbourChangeAtEveryStepAfterAnOverflow) {
+  for (int check_count = 0; check_count < 8; ++check_count) {
+    NeighbourMonitor monitor;
+    const Address next_hop = outer_port->get_local_endpoint().address;
+    change_unrelated_neighbour(1000);
+    for (int index = 0; index < check_count; ++index) monitor.check_for_change(next_hop);
+    run_shell(fmt::format("ip neighbour replace 192.0.2.1 lladdr 02:00:00:00:77:0{} dev inner", check_count));
+    EXPECT_TRUE(monitor.check_for_change(next_hop)) << check_count;
+  }
 }
 
 TEST_F(VethTest, XdpOnAStackedInterfaceLosesNoDatagramOfAMergedPacket) {
