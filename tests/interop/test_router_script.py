@@ -184,3 +184,36 @@ def test_create_works_where_new_devices_have_no_ipv6(site: RoutedSite, servers: 
         site.router.run_command("bash", write_edited_script(site, protected_prefixes=f"({' '.join(servers)})"), verb)
     assert list_diverted_servers(site) == servers
     assert "trackers" in site.router.run_command("tc", "filter", "show", "dev", "servers", "egress")
+
+
+@pytest.mark.parametrize(
+    ("router_command", "source"),
+    [
+        (
+            "ip address del 198.51.100.1/24 dev servers; ip address add 198.51.100.1/32 dev lo; "
+            "ip route add 198.51.100.0/24 dev servers",
+            UDP_SERVER,
+        ),
+        ("true", "100.64.0.9"),
+    ],
+    ids=["unnumbered_interface", "unrouted_source"],
+)
+def test_replies_pass_a_router_without_rp_filter(site: RoutedSite, router_command: str, source: str) -> None:
+    site.router.run_script(f"sysctl -q net.ipv4.conf.{{all,servers}}.rp_filter=0; {router_command}")
+    site.internet.run_script("sysctl -q net.ipv4.conf.{all,eth0}.rp_filter=0")
+    for verb in ("create", "divert"):
+        site.router.run_command(ROUTER_FILES / "tunnels", verb)
+    client = bind_socket(site.internet, CLIENT_ADDRESSES[0])
+    client.settimeout(TIMEOUT_SECONDS)
+    bind_socket(site.servers, source).sendto(b"reply", client.getsockname())
+    assert client.recv(100) == b"reply"
+
+
+def test_an_uplink_that_appears_after_divert_is_diverted(site: RoutedSite) -> None:
+    site.router.run_script("ip link set uplink down; ip link set uplink name late")
+    for verb in ("create", "divert"):
+        site.router.run_command(ROUTER_FILES / "tunnels", verb)
+    site.router.run_script(
+        "ip link set late name uplink; ip link set uplink up; ip address replace 203.0.113.1/24 dev uplink"
+    )
+    assert UDP_SERVER in list_diverted_servers(site)
