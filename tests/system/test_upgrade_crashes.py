@@ -82,3 +82,40 @@ def test_upgrade_fails_if_the_restart_command_leaves_one_node_on_its_build(
     (tmp_path / "filter-2").write_text(str(cluster.get_nodes()["filter-2"]["pid"]))
     cluster.run("upgrade", "--resume", *NO_SETTLING)
     assert count_builds(cluster) == 1
+
+
+def make_restart_command(cluster: LocalCluster, install_command: str = "") -> str:
+    return f"""cd '{cluster.directory}'
+        {install_command}
+        kill "$('{SEAWALL}' status --json | /usr/bin/python3 -c '{PRINT_PID}' "$SEAWALL_NODE")"
+    """
+
+
+def run_incomplete_upgrade(cluster: LocalCluster, tmp_path: Path) -> str:
+    """Returns the restart command, which installs a new build only on filter-1 until `tmp_path`/repaired exists."""
+    binary = copy_as_another_build(tmp_path / "new")
+    condition = f"""[ "$SEAWALL_NODE" = filter-1 ] || [ -e '{tmp_path}/repaired' ]"""
+    command = make_restart_command(
+        cluster, f"""if {condition}; then ln -sf '{binary}' run/"$SEAWALL_NODE".binary; fi"""
+    )
+    error = cluster.run("upgrade", "--restart-command", command, *NO_SETTLING, expected_exit_code=1).stderr
+    assert "filter-2 still runs build" in error
+    return command
+
+
+def test_restart_without_a_new_build_succeeds_after_an_unfinished_upgrade(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    command = run_incomplete_upgrade(cluster, tmp_path)
+    error = cluster.run("upgrade", "--restart-command", command, *NO_SETTLING, expected_exit_code=1).stderr
+    assert "filter-2 still runs build" in error
+    builds = get_field(cluster, "build")
+    cluster.run("upgrade", "--restart-command", make_restart_command(cluster), *NO_SETTLING)
+    assert get_field(cluster, "build") == builds
+
+
+def test_one_resume_repeats_every_node_that_kept_its_build(cluster: LocalCluster, tmp_path: Path) -> None:
+    run_incomplete_upgrade(cluster, tmp_path)
+    (tmp_path / "repaired").touch()
+    cluster.run("upgrade", "--resume", *NO_SETTLING)
+    assert count_builds(cluster) == 1

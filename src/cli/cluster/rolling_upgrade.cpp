@@ -95,23 +95,22 @@ bool has_pending_node_exited(const UpgradePlan& plan, const json& earlier_nodes,
   });
 }
 
-/// A restart command names no build, so the target is unknown. Returns a step whose node has kept a build that another
-/// node has left, or null.
-UpgradeStep* find_step_without_effect(UpgradePlan& plan, const json& nodes) {
-  const auto is_done = [](const UpgradeStep& step) { return step.state == StepState::kDone && step.build.empty(); };
-  const auto has_kept_build = [&](const UpgradeStep& step) {
-    return get_status(nodes, step.name).at("build") == step.previous_build;
-  };
+/// A restart command names no build, so the target is unknown. Returns the steps whose nodes have kept a build that
+/// another node has left.
+std::vector<UpgradeStep*> find_steps_without_effect(UpgradePlan& plan, const json& nodes) {
+  std::vector<UpgradeStep*> unchanged_steps;
   std::set<std::string> replaced_builds;
-  for (const UpgradeStep& step : plan.steps) {
-    if (is_done(step) && has_status(nodes, step.name) && !has_kept_build(step))
-      replaced_builds.insert(step.previous_build);
+  for (UpgradeStep& step : plan.steps) {
+    if (step.state != StepState::kDone || !step.build.empty() || !has_status(nodes, step.name)) continue;
+    if (get_status(nodes, step.name).at("build") == step.initial_build) {
+      unchanged_steps.push_back(&step);
+    } else {
+      replaced_builds.insert(step.initial_build);
+    }
   }
-  const auto step = std::ranges::find_if(plan.steps, [&](const UpgradeStep& candidate) {
-    return is_done(candidate) && replaced_builds.contains(candidate.previous_build) &&
-           has_status(nodes, candidate.name) && has_kept_build(candidate);
-  });
-  return step == plan.steps.end() ? nullptr : &*step;
+  std::erase_if(unchanged_steps,
+                [&](const UpgradeStep* step) { return !replaced_builds.contains(step->initial_build); });
+  return unchanged_steps;
 }
 
 std::string describe_target(const UpgradeStep& step) {
@@ -229,11 +228,14 @@ void RollingUpgrade::run_steps(UpgradePlan& plan, const json& initial_nodes) con
   if (const auto step = std::ranges::find_if(plan.steps, &UpgradeStep::is_due); step != plan.steps.end()) {
     throw Error("{} no longer runs build {}; check what starts it", step->name, step->build);
   }
-  if (UpgradeStep* step = find_step_without_effect(plan, final_nodes)) {
+  std::vector<std::string> problems;
+  for (UpgradeStep* step : find_steps_without_effect(plan, final_nodes)) {
     step->state = StepState::kStarted;
+    problems.push_back(fmt::format("{} still runs build {}", step->name, step->initial_build));
+  }
+  if (!problems.empty()) {
     save_upgrade_plan(get_plan_path(), plan);
-    throw Error("{} still runs build {}, which other nodes have left; check the restart command on its machine",
-                step->name, step->previous_build);
+    throw Error("{}, which other nodes have left; check the restart command there", fmt::join(problems, ", "));
   }
   plan.is_final_check_due = false;
   save_upgrade_plan(get_plan_path(), plan);

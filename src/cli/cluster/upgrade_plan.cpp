@@ -16,7 +16,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(StepState, {{StepState::kPending, "pending"},
                                          {StepState::kDone, "done"},
                                          {StepState::kSkipped, "skipped"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UpgradeStep, name, binary, build, previous_binary, previous_build, state,
-                                   router_count, rule_format, previous_rule_format)
+                                   router_count, rule_format, previous_rule_format, initial_build)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UpgradePlan, restart_command, is_rollback, steps, is_final_check_due)
 // NOLINTEND
 
@@ -43,7 +43,8 @@ UpgradeStep make_missing_step(const UpgradePlan& plan, const nlohmann::json& nod
           .previous_build = node.value("build", other.previous_build),
           .state = plan.is_rollback ? StepState::kDone : StepState::kPending,
           .rule_format = other.rule_format,
-          .previous_rule_format = node.contains("build") ? get_rule_format(node) : other.previous_rule_format};
+          .previous_rule_format = node.contains("build") ? get_rule_format(node) : other.previous_rule_format,
+          .initial_build = node.value("build", other.initial_build)};
 }
 
 }  // namespace
@@ -59,6 +60,7 @@ UpgradePlan make_upgrade_plan(nlohmann::json nodes, const std::string& binary, c
   for (const nlohmann::json& node : nodes) {
     plan.steps.push_back({node.at("name"), binary, build, node.at("binary"), node.at("build")});
     plan.steps.back().previous_rule_format = get_rule_format(node);
+    plan.steps.back().initial_build = node.at("build");
   }
   return plan;
 }
@@ -99,6 +101,7 @@ void inherit_previous_builds(UpgradePlan& plan, const UpgradePlan& saved) {
     step.previous_binary = earlier->previous_binary;
     step.previous_build = earlier->previous_build;
     step.previous_rule_format = earlier->previous_rule_format;
+    if (plan.restart_command == saved.restart_command) step.initial_build = earlier->initial_build;
     step.state = StepState::kStarted;
   }
 }
@@ -145,6 +148,7 @@ std::optional<UpgradePlan> load_upgrade_plan(const std::filesystem::path& path) 
       step.emplace("router_count", 0);
       step.emplace("rule_format", document.at("is_rollback") == true ? 1 : 0);
       step.emplace("previous_rule_format", 1);
+      step.emplace("initial_build", step.value("previous_build", ""));
     }
     document.emplace("is_final_check_due", false);
     return document.get<UpgradePlan>();

@@ -25,6 +25,8 @@ struct UpgradeStep {
   /// The highest format of a rule set that `build` reads, or 0 if that is unknown.
   uint32_t rule_format = 0;
   uint32_t previous_rule_format = 0;
+  /// The build before the plan's restart command first ran. An inherited `previous_build` can be older.
+  std::string initial_build;
 
   bool is_due() const { return state == StepState::kPending || state == StepState::kStarted; }
 };
@@ -52,6 +54,7 @@ UpgradePlan make_rollback_plan(const UpgradePlan& upgrade, const std::string& re
 void set_target_binary(UpgradePlan& plan, const std::string& binary);
 
 /// A new upgrade that replaces an unfinished one inherits its previous builds, so that a rollback undoes both.
+/// With an equal restart command it is a retry, and inherits the initial builds too.
 void inherit_previous_builds(UpgradePlan& plan, const UpgradePlan& saved);
 
 /// Makes `plan` cover exactly the `nodes` of a cluster status: it skips the steps of other nodes, adds the missing

@@ -150,7 +150,10 @@ json merge_sessions(std::span<const json> replies) {
   std::vector<std::vector<Period>> gaps_by_tracker;
   for (const json& reply : replies) {
     // A tracker of release 0.1.0 does not name its gaps, and a truncated reply omits ends.
-    if (reply.contains("gaps") && !is_truncated(reply)) gaps_by_tracker.push_back(list_gaps(reply));
+    if (reply.contains("gaps") && !is_truncated(reply)) {
+      // A reply also omits the ends before its `since`.
+      gaps_by_tracker.emplace_back(list_gaps(reply)).push_back({0, reply.value("since", int64_t{0})});
+    }
     for (const json& session : reply["sessions"]) {
       append_record(session,
                     records_by_tuple[json::array({session["protocol"], session["client"], session["server"]})]);
@@ -194,28 +197,43 @@ bool is_same_cause(const json& left, const json& right) {
   return left["description"] == right["description"] && left["server"] == right["server"];
 }
 
+int64_t get_cause_end(const json& cause) { return cause["end"].is_null() ? INT64_MAX : cause["end"].get<int64_t>(); }
+
+struct MergedCause {
+  json cause;
+  /// The end that each tracker recorded, by its name.
+  std::map<std::string, int64_t> tracker_ends;
+
+  /// Returns whether a period from `start` is this one. Clock skew cannot explain two periods of one `tracker`.
+  bool is_same_period(int64_t start, const std::string& tracker) const {
+    if (const auto entry = tracker_ends.find(tracker); entry != tracker_ends.end() && entry->second < start)
+      return false;
+    return start <= std::max(get_cause_end(cause), cause["start"].get<int64_t>() + kSkewMilliseconds);
+  }
+};
+
 /// A tracker that was down learns of a start or an end late, so of overlapping periods the earliest times hold.
 json merge_causes(std::span<const json> replies) {
-  std::vector<json> causes;
-  for (const json& reply : replies)
-    std::ranges::copy(reply.value("causes", std::vector<json>()), std::back_inserter(causes));
-  std::ranges::stable_sort(causes, {}, [](const json& cause) { return cause["start"].get<int64_t>(); });
-  const auto get_end = [](const json& cause) {
-    return cause["end"].is_null() ? INT64_MAX : cause["end"].get<int64_t>();
-  };
-  std::vector<json> merged;
-  for (const json& cause : causes) {
-    const auto same = std::ranges::find_if(merged, [&](const json& other) {
-      return is_same_cause(cause, other) &&
-             cause["start"] <= std::max(get_end(other), other["start"].get<int64_t>() + kSkewMilliseconds);
-    });
-    if (same == merged.end()) {
-      merged.push_back(cause);
-    } else if (get_end(cause) < get_end(*same)) {
-      (*same)["end"] = cause["end"];
-    }
+  std::multimap<int64_t, std::pair<json, std::string>> causes_by_start;
+  for (const json& reply : replies) {
+    for (const json& cause : reply.value("causes", json::array()))
+      causes_by_start.emplace(cause["start"].get<int64_t>(), std::pair(cause, reply["tracker"].get<std::string>()));
   }
-  return merged;
+  std::vector<MergedCause> merged;
+  for (const auto& [start, entry] : causes_by_start) {
+    const json& cause = entry.first;
+    const std::string& tracker = entry.second;
+    const auto latest = std::find_if(merged.rbegin(), merged.rend(),
+                                     [&](const MergedCause& other) { return is_same_cause(cause, other.cause); });
+    MergedCause& target = latest != merged.rend() && latest->is_same_period(start, tracker)
+                              ? *latest
+                              : merged.emplace_back(MergedCause{cause, {}});
+    if (get_cause_end(cause) < get_cause_end(target.cause)) target.cause["end"] = cause["end"];
+    target.tracker_ends.emplace(tracker, get_cause_end(cause));
+  }
+  json causes = json::array();
+  for (MergedCause& entry : merged) causes.push_back(std::move(entry.cause));
+  return causes;
 }
 
 }  // namespace

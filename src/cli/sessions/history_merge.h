@@ -6,8 +6,9 @@
 
 namespace seawall {
 
-/// Merges the trackers' replies to `GET /v1/sessions/history`, each with a `tracker` name added, into one. A tracker
-/// misses what happens while it is down, and the others fill that in. The `gaps` of the result are those of all.
+/// Merges the trackers' replies to `GET /v1/sessions/history`, each with a `tracker` name and its query's `since`
+/// added, into one. A tracker misses what happens while it is down, and the others fill that in. The `gaps` of the
+/// result are those of all.
 nlohmann::json merge_histories(std::span<const nlohmann::json> replies);
 
 /// Returns whether a tracker reports a cause that another lacks, or reports with another start.

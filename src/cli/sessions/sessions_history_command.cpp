@@ -80,6 +80,7 @@ TrackerReplies query_trackers(const std::vector<AdminClient>& trackers, const Ht
     try {
       replies.push_back(futures[index].get());
       replies.back()["tracker"] = trackers[index].get_node_name();
+      replies.back()["since"] = get_period(query).since.value_or(0);
     } catch (const Error& error) {
       errors.emplace_back(error.what());
     }

@@ -78,6 +78,48 @@ TEST(HistoryMerge, KeepsTwoStartsApartUnlessATrackerWouldHaveReportedAnEndBetwee
   }
 }
 
+TEST(HistoryMerge, JoinsTwoStartsOnlyIfTheReplyCoversTheTimeBetweenThem) {
+  std::array replies{make_reply("a", std::vector<json>(1, make_session("expired", 100, nullptr))),
+                     make_reply("b", std::vector<json>(1, make_session("live", 7000, nullptr)))};
+  replies[0]["gaps"] = json::parse(R"([{"start": 200, "end": 8000}])");
+  for (const auto& [since, expected_count] : {std::pair{100, 1}, {6500, 2}}) {
+    for (json& reply : replies) reply["since"] = since;
+    EXPECT_EQ(merge_histories(replies)["sessions"].size(), expected_count) << since;
+  }
+}
+
+/// `replies` is a JSON array of [tracker, periods], where each period is the [start, end] of one fixed cause.
+json merge_cause_periods(const char* replies) {
+  std::vector<json> parsed_replies;
+  for (const json& entry : json::parse(replies)) {
+    json& reply = parsed_replies.emplace_back(make_reply(entry[0].get<std::string>().c_str(), {}));
+    for (const json& period : entry[1]) {
+      reply["causes"].push_back({{"server", "s"}, {"description", "d"}, {"start", period[0]}, {"end", period[1]}});
+    }
+  }
+  const json merged = merge_histories(parsed_replies);
+  json periods;
+  for (const json& cause : merged["causes"]) periods.push_back({cause["start"], cause["end"]});
+  return periods;
+}
+
+TEST(HistoryMerge, KeepsTwoPeriodsOfACauseThatOneTrackerRecorded) {
+  for (const char* replies : {
+           R"([["a", [[0, 600], [1200, null]]]])",
+           R"([["a", [[0, 600], [1200, null]]], ["b", [[50, 650], [1250, null]]], ["c", [[20, null]]]])",
+           R"([["a", [[1200, null]]], ["b", [[6000, null]]], ["a", [[0, 600], [1200, null]]], ["b", [[6000, null]]]])",
+       }) {
+    EXPECT_EQ(merge_cause_periods(replies), json::parse("[[0, 600], [1200, null]]")) << replies;
+  }
+  EXPECT_EQ(merge_cause_periods(R"([["a", [[0, 600], [1200, null]]], ["b", [[1300, 5000]]]])"),
+            json::parse("[[0, 600], [1200, 5000]]"));
+}
+
+TEST(HistoryMerge, ListsACauseOnceDespiteClockSkewAndASecondQuery) {
+  EXPECT_EQ(merge_cause_periods(R"([["a", [[0, 0]]], ["b", [[900, 900]]], ["a", [[0, 0]]], ["b", [[900, 900]]]])"),
+            json::parse("[[0, 0]]"));
+}
+
 TEST(HistoryMerge, ReportsOnlyTheGapsOfAllTrackers) {
   std::array replies{make_reply("a", {}), make_reply("b", {})};
   replies[0]["gaps"] = json::parse(R"([{"start": 0, "end": 50}, {"start": 100, "end": 400}, {"start": 500, "end": 600},
