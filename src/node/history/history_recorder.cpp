@@ -74,6 +74,10 @@ HistoryBlock& HistoryRecorder::get_open_block() {
     const size_t size = last.started_entries.size() + last.ended_entries.size();
     if (std::chrono::abs(now - last.time) < kBlockDuration && size < kBlockSizeMax) return last;
   }
+  return add_block(now);
+}
+
+HistoryBlock& HistoryRecorder::add_block(storage::WallTime now) {
   pending_size_ += sizeof(HistoryBlock);
   return pending_blocks_.emplace_back(HistoryBlock{now, context_.get_table().get_clock(), get_timeout_ticks(context_)});
 }
@@ -107,8 +111,10 @@ void HistoryRecorder::write_pending_blocks(bool is_sync_due) {
   std::vector<HistoryBlock> blocks;
   {
     const std::lock_guard lock(mutex_);
-    // A sample of the cluster's clock.
-    if (is_sync_due && context_.get_health(read_clock()) != Health::kDown) get_open_block();
+    // A sample of the cluster's clock. Only a block without events proves to a query that the tracker was recording.
+    if (is_sync_due && context_.get_health(read_clock()) != Health::kDown && !get_open_block().events.empty()) {
+      add_block(read_wall_clock());
+    }
     blocks.swap(pending_blocks_);
     pending_size_ = 0;
   }

@@ -35,8 +35,9 @@ class HistoryRecorder final : public SessionListener {
   uint64_t get_lost_count() const { return lost_count_.load(std::memory_order_relaxed); }
 
  private:
-  /// Needs `mutex_`.
+  /// These two need `mutex_`.
   storage::HistoryBlock& get_open_block();
+  storage::HistoryBlock& add_block(storage::WallTime now);
   void run_writer(const std::stop_token& stop_token);
   /// These two need `writer_mutex_`.
   void record_rule_changes();
