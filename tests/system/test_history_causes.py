@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from local_cluster import LocalCluster, pause_process, wait_until
 from test_rules import write_rules
-from test_sessions import mirror_flows
+from test_sessions import HEADER, mirror_flows
 
 CLIENT = "192.0.2.1"
 
@@ -78,3 +78,22 @@ def test_mode_applies_although_no_stored_rule_set_has_it(cluster: LocalCluster) 
     assert [cause["end"] for cause in wait_until(lambda: get_causes(cluster, "mode"), 10)] == [None]
     cluster.run("rules", "mode", "198.51.100.7", "default")
     wait_until(lambda: [cause["end"] is not None for cause in get_causes(cluster, "mode")] == [True], 10)
+
+
+def test_timed_blocks_do_not_displace_the_sessions_of_a_small_history(
+    create_cluster: Callable[..., LocalCluster], tmp_path: Path, request: pytest.FixtureRequest
+) -> None:
+    """The 56,000 starts take 875 KiB of the 1 MiB."""
+    cluster = create_cluster("--filters", 2)
+    path = cluster.directory / "cluster.toml"
+    path.write_text(path.read_text().replace("history_mebibytes = 4096", "history_mebibytes = 1"))
+    cluster.start()
+    for index in range(200):
+        cluster.run("rules", "block", f"203.0.113.{index}", "--for", "30d")
+    for index in range(28):
+        rows = (f"tcp,192.0.2.{index + 1},{port},198.51.100.7,22,strong,long\n" for port in range(1000, 3000))
+        (tmp_path / "sessions.csv").write_text(HEADER + "".join(rows))
+        cluster.run("sessions", "import", tmp_path / "sessions.csv")
+        (session,) = cluster.run_json("sessions", "history", "--client", f"{CLIENT}:1000")["sessions"]
+    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=False, reason="segments list every block"))
+    assert session["start"] is not None
