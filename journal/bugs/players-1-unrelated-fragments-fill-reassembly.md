@@ -12,7 +12,8 @@ datagram of its sessions, although the filters forwarded them.
 returns the tokens of its address, so the reordered fragments of real clients do not count. In the tester's case no flow loses a datagram, and the
 server holds 441 fragments of each IP version.
 
-**Cost:** 2.5 MiB per filter. If a router sends first and later fragments to different filters, clients without a session now share the lower limit.
+**Cost:** 2.5 MiB per filter. The fix caused [fragments-1](fragments-1-later-fragments-at-another-filter.md), [-2](fragments-2-first-datagram-under-a-flood.md) and
+[-4](fragments-4-second-burst-after-a-push.md), and left [-3](fragments-3-amplification-fills-reassembly.md).
 
 **Test:** `Fragments.WithoutAFirstFragmentCannotFillTheReassemblyMemory` failed before the fix. `OfManyNewClientsPassBeforeTheirFirstFragment` guards
 the refund. `OfANewClientPassInAnyOrderAndUnderAFloodFromTheRetransmissionOn` required the 2,617 forged fragments that cause the bug, and now requires

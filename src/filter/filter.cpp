@@ -444,8 +444,14 @@ inline bool Filter::apply_rule(const rules::RuleSet& rules, uint32_t rule_index,
 [[gnu::noinline]] void Filter::admit_later_fragments(std::span<const Verdict> verdicts) {
   for (size_t index = 0; index < verdicts.size(); ++index) {
     const bool is_admitted = verdicts[index].reason >= Reason::kAllowRule && verdicts[index].reason <= Reason::kIcmp;
-    if (is_admitted && get_packet(index).fragment == Fragment::kFirst)
+    // The preceding reasons for a drop include those of packets that could not be parsed.
+    const bool is_dropped = verdicts[index].reason >= Reason::kForgedSource;
+    if ((!is_admitted && !is_dropped) || get_packet(index).fragment != Fragment::kFirst) continue;
+    if (is_admitted) {
       admission_.record_first_fragment(get_packet(index));
+    } else {
+      admission_.record_dropped_datagram(get_packet(index));
+    }
   }
   for (Candidate& candidate : std::span(candidates_.data(), miss_count_)) {
     const PacketState& packet = get_state(*candidate.packet);

@@ -417,10 +417,23 @@ bool FlowAdmission::is_heavy(const Packet& packet, const rules::ServerLimits& li
 }
 
 void FlowAdmission::record_first_fragment(const Packet& packet) {
+  // A retransmission may reuse the identification.
+  if (is_datagram_dropped(packet)) state_.dropped_datagrams.insert_pair(hash_datagram(packet), cache_time_, 0);
+  state_.record_first_fragment(packet.source, packet.destination, cache_time_);
   const uint64_t pair_hash = hash_pair(packet);
-  state_.flow_cache.locate_flow(pair_hash).insert_entry({.priority = {Rank::kOverAllowance, kWeightMax}}, cache_time_);
-  state_.unrelated_fragment_limiter.refund_tokens(
-      {rules_->find_server(packet.destination).index, pair_hash, filters_in_use_, now_, cache_time_});
+  if (state_.hinted_fragment_pairs.find_value(pair_hash, cache_time_)) return;
+  state_.hinted_fragment_pairs.insert_pair(pair_hash, cache_time_, 0);
+  new_flows_[new_flow_count_++] = {{packet.source, packet.destination, 0, 0, Transport::kUdp},
+                                   HintKind::kFirstFragment};
+}
+
+void FlowAdmission::record_dropped_datagram(const Packet& packet) {
+  state_.dropped_datagrams.insert_pair(hash_datagram(packet), cache_time_, 1);
+}
+
+bool FlowAdmission::is_datagram_dropped(const Packet& fragment) const {
+  return !state_.dropped_datagrams.is_empty(cache_time_) &&
+         state_.dropped_datagrams.find_value(hash_datagram(fragment), cache_time_) == 1U;
 }
 
 void FlowAdmission::raise_fragment_share(Candidate& candidate) {
@@ -435,6 +448,8 @@ Reason FlowAdmission::admit_later_fragment(Candidate& candidate) {
   const FlowCache::Flow pair = state_.flow_cache.locate_flow(pair_hash);
   pair.prefetch();
   const PairLevel level = state_.address_index.find(pair_hash);
+  // A forged first fragment must not affect an address with a session.
+  if (level == PairLevel::kNone && is_datagram_dropped(*candidate.packet)) return Reason::kUnrelatedFragment;
   Rank rank = level >= PairLevel::kStrong ? Rank::kVerified : Rank::kKnownAddress;
   if (level == PairLevel::kNone) rank = pair.touch_entry(cache_time_) ? Rank::kRetry : Rank::kInvalid;
   if (rank != Rank::kInvalid && is_heavy(*candidate.packet, *candidate.server.policy->limits, pair_hash)) {
@@ -461,12 +476,11 @@ Reason FlowAdmission::admit_later_fragment(Candidate& candidate) {
 
 Reason FlowAdmission::admit_unrelated_fragment(const Candidate& candidate, uint64_t pair_hash) {
   UnrelatedFragmentLimiter& limiter = state_.unrelated_fragment_limiter;
-  const UnrelatedFragmentLimiter::Context context{candidate.server.index, pair_hash, filters_in_use_, now_,
-                                                  cache_time_};
-  if (!limiter.has_token(context) || !is_admission(spender_.charge_attempt(candidate, Rank::kInvalid))) {
+  const Address& server = candidate.packet->destination;
+  if (!limiter.has_token(server, now_) || !is_admission(spender_.charge_attempt(candidate, Rank::kInvalid))) {
     return Reason::kUnrelatedFragment;
   }
-  limiter.take_token(context);
+  limiter.take_tokens(server, pair_hash, filters_in_use_, now_, cache_time_);
   return Reason::kFragment;
 }
 

@@ -31,14 +31,16 @@ class FlowAdmission {
   /// Sets the reason of each candidate, except that later fragments are left to admit_later_fragment.
   void classify_candidates(std::span<Candidate> candidates);
 
-  /// Records that a first fragment passed without a session. Later fragments of its address then rank as retries, so
-  /// that a retransmission passes in any order.
+  /// Records that a first fragment passed without a session, and adds a hint for the other filters.
   void record_first_fragment(const Packet& packet);
+  /// Records that a first fragment was dropped, so that its later fragments would only occupy the server's memory.
+  void record_dropped_datagram(const Packet& packet);
   /// Scales the selected rate to this filter's share by demand, because a session's fragments all reach one filter.
   void raise_fragment_share(Candidate& candidate);
   Reason admit_later_fragment(Candidate& candidate);
 
-  /// Returns the admissions and challenge answers since the last call of clear_new_flows, which each batch needs.
+  /// Returns the admissions, challenge answers and first fragments since the last call of clear_new_flows, which each
+  /// batch needs.
   std::span<const Hint> get_new_flows() const { return {new_flows_.data(), new_flow_count_}; }
   void clear_new_flows() { new_flow_count_ = 0; }
 
@@ -64,6 +66,10 @@ class FlowAdmission {
   uint64_t hash_pair(const Packet& packet) const {
     return state_.address_index.hash_pair(packet.source, packet.destination);
   }
+  uint64_t hash_datagram(const Packet& fragment) const {
+    return FragmentCache::hash_fragment(state_.flow_hash, fragment);
+  }
+  bool is_datagram_dropped(const Packet& fragment) const;
   uint64_t hash_allowance(const Candidate& candidate, FlowCache::Evidence evidence) const;
   /// Returns whether `source` may keep Rank::kVerified for a provisional flow whose entry is being renewed.
   bool try_charge_renewal(const Address& source);
@@ -115,7 +121,7 @@ class FlowAdmission {
   size_t look_up_count_ = 0;
   size_t new_flow_count_ = 0;
   std::array<SourceLookUp, kCandidateCountMax> look_ups_{};
-  std::array<Hint, kCandidateCountMax> new_flows_{};
+  std::array<Hint, 2 * kCandidateCountMax> new_flows_{};  ///< A first fragment can cause two hints.
 };
 
 }  // namespace seawall::filter

@@ -76,6 +76,9 @@ struct SharedState {
   /// Gives rank 1 to the flow's next SYN, or to one from another port of its address: a NAT may delete its mapping
   /// when the RST passes. Returns false if the address has no use for further answers, so other filters need no hint.
   bool record_challenge_answer(const SessionKey& key, FlowCache::Time now);
+  /// Records that a first fragment from `remote` passed some filter without a session. Later fragments of that address
+  /// then rank as retries, so that a retransmission passes in any order.
+  void record_first_fragment(const Address& remote, const Address& server, FlowCache::Time now);
   /// Returns 0 unless `packet` is a SYN.
   uint32_t count_unused_answers(const Packet& packet, FlowCache::Time now) const {
     if (unused_answers.is_empty(now) || !is_initial_syn(packet)) return 0;
@@ -93,6 +96,8 @@ struct SharedState {
     rate_meter.prefault_memory();
     fragment_cache.prefault_memory();
     allowed_fragments.prefault_memory();
+    dropped_datagrams.prefault_memory();
+    hinted_fragment_pairs.prefault_memory();
     unrelated_fragment_limiter.prefault_memory();
     unused_answers.prefault_memory();
   }
@@ -123,7 +128,11 @@ struct SharedState {
   /// The index of the rule that allowed an address's latest first fragment.
   PairCache allowed_fragments{size_t{1} << 14, FlowCache::kProvisionalLifetime};
   static_assert(rules::kRuleCountMax <= PairCache::kValueLimit);
-  UnrelatedFragmentLimiter unrelated_fragment_limiter;
+  /// By FragmentCache::hash_fragment: 1 if this filter dropped the datagram's first fragment.
+  PairCache dropped_datagrams{size_t{1} << 14, FlowCache::to_time(std::chrono::seconds(1))};
+  /// The address pairs for which this filter has just sent a HintKind::kFirstFragment.
+  PairCache hinted_fragment_pairs{size_t{1} << 12, FlowCache::to_time(std::chrono::seconds(1))};
+  UnrelatedFragmentLimiter unrelated_fragment_limiter{flow_hash};
 };
 
 /// The cluster state under which one batch of packets is classified.

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/address.h"
 #include "base/huge_array.h"
+#include "base/keyed_hash.h"
 #include "filter/pair_cache.h"
 #include "filter/token_bucket.h"
 
@@ -15,28 +17,24 @@ namespace seawall::filter {
 /// filters together pass about 900 per server address in that time.
 class UnrelatedFragmentLimiter {
  public:
-  struct Context {
-    uint32_t server_index;
-    uint64_t pair_hash;  ///< An AddressIndex::hash_pair.
-    uint32_t filters_in_use;
-    BucketTime now;
-    FlowCache::Time cache_time;
-  };
+  explicit UnrelatedFragmentLimiter(const KeyedHash& hash) : hash_(hash) {}
 
-  bool has_token(const Context& context) const { return get_bucket(context).get_debt(context.now) <= kBurst; }
+  bool has_token(const Address& server, BucketTime now) const { return get_bucket(server).get_debt(now) <= kBurst; }
 
-  void take_token(const Context& context) {
-    get_bucket(context).take(context.now, compute_cost(kFragmentsPerSecond, context.filters_in_use));
-    const uint32_t count = token_counts_.find_value(context.pair_hash, context.cache_time).value_or(0);
-    token_counts_.insert_pair(context.pair_hash, context.cache_time, std::min(count + 1, PairCache::kValueLimit - 1));
+  /// Each fragment costs `filters_in_use` tokens. `pair_hash` is an AddressIndex::hash_pair.
+  void take_tokens(const Address& server, uint64_t pair_hash, uint32_t filters_in_use, BucketTime now,
+                   FlowCache::Time cache_time) {
+    get_bucket(server).take(now, filters_in_use * kTokenCost);
+    const uint32_t count = token_counts_.find_value(pair_hash, cache_time).value_or(0);
+    token_counts_.insert_pair(pair_hash, cache_time, std::min(count + filters_in_use, PairCache::kValueLimit - 1));
   }
 
-  /// Call it when a first fragment passes, so that reordered fragments of new clients are not limited.
-  void refund_tokens(const Context& context) {
-    const uint32_t count = token_counts_.find_value(context.pair_hash, context.cache_time).value_or(0);
+  /// Call it when a first fragment passes any filter, so that the fragments of new clients are not limited.
+  void refund_tokens(const Address& server, uint64_t pair_hash, FlowCache::Time cache_time) {
+    const uint32_t count = token_counts_.find_value(pair_hash, cache_time).value_or(0);
     if (count == 0) return;
-    token_counts_.insert_pair(context.pair_hash, context.cache_time, 0);
-    get_bucket(context).refund(compute_cost(kFragmentsPerSecond, context.filters_in_use, count));
+    token_counts_.insert_pair(pair_hash, cache_time, 0);
+    get_bucket(server).refund(count * kTokenCost);
   }
 
   void prefault_memory() const {
@@ -45,12 +43,16 @@ class UnrelatedFragmentLimiter {
   }
 
  private:
-  static constexpr uint32_t kFragmentsPerSecond = 10;
+  static constexpr BucketTime kTokenCost = kBucketSecond / 10;
   static constexpr BucketTime kBurst = 30 * kBucketSecond;
   static constexpr size_t kBucketCount = size_t{1} << 18;
 
-  TokenBucket& get_bucket(const Context& context) const { return buckets_[context.server_index % kBucketCount]; }
+  /// A push can change a server's index, so the key is its address.
+  TokenBucket& get_bucket(const Address& server) const {
+    return buckets_[hash_(server.high, server.low) % kBucketCount];
+  }
 
+  KeyedHash hash_;
   HugeArray<TokenBucket> buckets_{kBucketCount};
   /// The tokens that each address pair has taken since its last first fragment.
   PairCache token_counts_{size_t{1} << 14, FlowCache::kRetryAgeMax};

@@ -46,7 +46,7 @@ void encode_body(const UsageReport& report, ByteWriter& writer) {
 Hint decode_hint(ByteReader& reader) {
   const unsigned flags = reader.read<uint8_t>();
   const auto kind = static_cast<HintKind>(flags & kKindMask);
-  if (kind > HintKind::kChallengeAnswer) throw DecodeError("the hint kind {} is unknown", flags & kKindMask);
+  if (kind > HintKind::kFirstFragment) throw DecodeError("the hint kind {} is unknown", flags & kKindMask);
   const auto read_address = [&] {
     return (flags & kIpv4Flag) != 0 ? Address::from_ipv4(reader.read<uint32_t>()) : reader.read<Address>();
   };

@@ -11,9 +11,25 @@ using soft_state::Context;
 
 /// While new flows are streamed, each must reach the other filters within its client's round trip.
 constexpr std::chrono::milliseconds kStreamingInterval{1};
-constexpr std::array kHintKindNames{"expected_reply", "active_flow", "provisional_flow", "challenge_answer"};
+constexpr std::array kHintKindNames{"expected_reply", "active_flow", "provisional_flow", "challenge_answer",
+                                    "first_fragment"};
 
 bool is_challenge_answer(const Hint& hint) { return hint.kind == HintKind::kChallengeAnswer; }
+
+/// Moves the hints of `kind` from `flows` to `log`, which sends them without a route change. Returns whether there were
+/// any.
+bool stream_hints(HintKind kind, std::vector<Hint>& flows, soft_state::HandoverLog& log, const Context& context) {
+  const auto has_kind = [kind](const Hint& hint) { return hint.kind == kind; };
+  std::vector<Hint> hints;
+  std::ranges::copy_if(flows, std::back_inserter(hints), has_kind);
+  const bool has_hints = std::erase_if(flows, has_kind) != 0;
+  if (has_hints) {
+    log.start_streaming(context.now);
+    log.append_flows(std::move(hints), context);
+  }
+  log.send_flows(context);
+  return has_hints;
+}
 
 }  // namespace
 
@@ -59,14 +75,8 @@ Duration FilterSoftState::send_pending(const Context& context) {
 void FilterSoftState::send_new_flows(const Context& context) {
   std::vector<Hint> flows;
   for (FilterSoftStateQueues& queues : queues_) queues.new_flows.pop(std::back_inserter(flows));
-  std::vector<Hint> answers;
-  std::ranges::copy_if(flows, std::back_inserter(answers), is_challenge_answer);
-  if (std::erase_if(flows, is_challenge_answer) != 0) {
-    answer_time_ = context.now;
-    answer_log_.start_streaming(context.now);
-    answer_log_.append_flows(std::move(answers), context);
-  }
-  answer_log_.send_flows(context);
+  if (stream_hints(HintKind::kChallengeAnswer, flows, answer_log_, context)) answer_time_ = context.now;
+  stream_hints(HintKind::kFirstFragment, flows, fragment_log_, context);
   handover_log_.append_flows(std::move(flows), context);
   handover_log_.send_flows(context);
 }

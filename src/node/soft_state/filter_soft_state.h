@@ -62,6 +62,8 @@ class FilterSoftState final : public SoftStateHandler {
   soft_state::HandoverLog handover_log_;
   /// It always streams: Linux gives each IPv6 SYN a new flow label, so the next one may reach any filter.
   soft_state::HandoverLog answer_log_;
+  /// It always streams too: a router may hash a first fragment by its ports, and later ones by their addresses.
+  soft_state::HandoverLog fragment_log_;
   Instant answer_time_ = Instant::min();
   soft_state::RouteAnnouncer announcer_;
   soft_state::DemandExchange demand_exchange_;
@@ -69,7 +71,7 @@ class FilterSoftState final : public SoftStateHandler {
   bool was_serving_ = false;
   bool is_loading_ = true;
   std::atomic<Handover> handover_ = Handover::kIdle;
-  std::array<filter::Counter, 4> received_hint_counts_;  ///< By HintKind.
+  std::array<filter::Counter, 5> received_hint_counts_;  ///< By HintKind.
 };
 
 }  // namespace seawall

@@ -112,7 +112,117 @@ TEST(Fragments, OfManyNewClientsPassBeforeTheirFirstFragment) {
   EXPECT_EQ(counts[Reason::kFragment], 8000);
 }
 
-// A known issue of the README.
+/// Two filters behind a router that sends first fragments to one of them, and later fragments to the other.
+struct SplitFilters {
+  explicit SplitFilters(const std::string& more_rules = "") : first(more_rules), later(more_rules) {
+    first.context.filters_in_use = later.context.filters_in_use = 2;
+  }
+
+  /// Sends a datagram of three fragments, and then delivers its hints. Returns how many of them were forwarded.
+  int send_datagram(const PacketSpec& spec, uint16_t identification) {
+    int count = first.is_forwarded(make_fragment(spec, identification, 0)) ? 1 : 0;
+    for (const uint16_t offset : {1480, 2960})
+      count += later.is_forwarded(make_fragment(spec, identification, offset)) ? 1 : 0;
+    for (const Hint& hint : first.filter.get_new_flows()) {
+      if (hint.kind != HintKind::kProvisionalFlow) later.state.add_hints({&hint, 1}, later.context.now);
+    }
+    return count;
+  }
+
+  void advance_time(Duration duration) { first.context.now = later.context.now += duration; }
+
+  TestFilter first;
+  TestFilter later;
+};
+
+TEST(Fragments, OfNewClientsPassAtAnotherFilterThanTheirFirstFragment) {
+  SplitFilters filters;
+  for (uint32_t number = 0; number < 2000; ++number, filters.advance_time(25ms)) {
+    ASSERT_EQ(filters.send_datagram(make_udp(make_spoofed_address(number), 1024), 1), 3) << number;
+  }
+}
+
+TEST(Fragments, OfAFlowWithoutASessionPassAtAnotherFilterUnderAFloodFromTheRetransmissionOn) {
+  SplitFilters filters;
+  filters.later.send_traffic(1000, 2s, make_unrelated_fragment);
+  filters.advance_time(0s);
+  EXPECT_LT(filters.send_datagram(make_udp(kPlayer, 5000), 0), 3) << "the flood leaves at most one token";
+  for (uint16_t identification = 1; identification < 400; ++identification) {
+    filters.later.send_traffic(1000, 100ms, make_unrelated_fragment);
+    filters.advance_time(0s);
+    ASSERT_EQ(filters.send_datagram(make_udp(kPlayer, 5000), identification), 3) << identification;
+  }
+}
+
+TEST(Fragments, CauseOneHintPerSecondAndAddressPair) {
+  TestFilter test;
+  int64_t hint_count = 0;
+  for (uint16_t identification = 0; identification < 300; ++identification, test.context.now += 10ms) {
+    ASSERT_TRUE(test.is_forwarded(make_fragment(make_udp(kPlayer, 5000), identification, 0)));
+    hint_count += std::ranges::count(test.filter.get_new_flows(), HintKind::kFirstFragment, &Hint::kind);
+  }
+  EXPECT_EQ(hint_count, 3);
+}
+
+PacketSpec make_amplified_reply(uint32_t number) { return make_udp(make_spoofed_address(number % 499), 53); }
+
+TEST(Fragments, OfAnAmplificationFloodShareTheVerdictOfTheirFirstFragment) {
+  TestFilter test;
+  int forwarded_count = 0;
+  for (uint32_t number = 0; number < 20'000; ++number, test.context.now += 500us) {
+    const PacketSpec reply = make_amplified_reply(number);
+    const bool is_forwarded = test.is_forwarded(make_fragment(reply, number, 0));
+    forwarded_count += is_forwarded ? 1 : 0;
+    ASSERT_EQ(test.is_forwarded(make_fragment(reply, number, 1480)), is_forwarded) << number;
+  }
+  EXPECT_GT(forwarded_count, 499);
+  EXPECT_LT(forwarded_count, 2000);
+}
+
+TEST(Fragments, PassAfterADroppedFirstFragmentIfAnotherPassesOrTheirAddressHasASession) {
+  TestFilter test;
+  const PacketSpec closed_port_spec = make_udp(kPlayer, 5000, kServer, 1053);
+  const PacketSpec join = make_udp(kPlayer, 5000);
+  EXPECT_EQ(test.get_reason(make_fragment(closed_port_spec, 1, 0)), Reason::kClosedPort);
+  EXPECT_EQ(test.get_reason(make_fragment(join, 1, 1480)), Reason::kUnrelatedFragment);
+  EXPECT_EQ(test.get_reason(make_fragment(join, 1, 0)), Reason::kAdmitted);
+  EXPECT_EQ(test.get_reason(make_fragment(join, 1, 1480)), Reason::kFragment);
+  test.add_session(join);
+  EXPECT_EQ(test.get_reason(make_fragment(closed_port_spec, 2, 0)), Reason::kClosedPort);
+  EXPECT_EQ(test.get_reason(make_fragment(join, 2, 1480)), Reason::kFragment);
+}
+
+TEST(Fragments, WithoutAFirstFragmentGetNoNewBurstWhenAPushListsTheServer) {
+  const std::string prefix = "[[protected]]\nprefix = '2001:db8:2::/48'\n";
+  TestFilter test(prefix);
+  const auto make_packet = [](uint32_t) {
+    return make_fragment(make_udp(parse_address("2001:db8:1::1"), 1024, parse_address("2001:db8:2::1")), 1, 1480);
+  };
+  test.send_traffic(1000, 3s, make_packet);
+  test.push_rules(prefix + "[[server]]\naddress = '2001:db8:2::1'\nservices = ['udp/27015']");
+  EXPECT_NEAR(test.send_traffic(1000, 3s, make_packet)[Reason::kFragment], 30, 1);
+}
+
+// These are known issues of the README.
+TEST(KnownFragmentIssues, ReorderedFirstDatagramPassesUnderAFlood) {
+  TestFilter test;
+  test.send_traffic(25, 30s, make_unrelated_fragment);
+  int forwarded_count = 0;
+  for (const uint16_t offset : {2960, 1480, 0}) {
+    forwarded_count += test.is_forwarded(make_fragment(make_udp(kPlayer, 5000), 1, offset)) ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(forwarded_count, 3), "forwarded_count");
+}
+
+TEST(KnownFragmentIssues, AmplificationAtSeveralFiltersCannotFillTheReassemblyMemory) {
+  SplitFilters filters;
+  int incomplete_count = 0;
+  for (uint32_t number = 0; number < 40'000; ++number, filters.advance_time(500us)) {
+    incomplete_count += filters.send_datagram(make_amplified_reply(number), number) % 3 != 0 ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(incomplete_count, kReassemblyCapacity), "incomplete_count");
+}
+
 TEST(KnownFragmentIssues, ForgedFirstFragmentsCannotFillTheReassemblyMemory) {
   TestFilter test;
   const auto make_packet = [](uint32_t number) {

@@ -23,6 +23,8 @@ TEST(SoftStateMessages, HaveTheDocumentedLayout) {
   Bytes encoded{0, 0x92, 1, 0, 0, 10, 2, 0, 0x12, 0xc6, 0x50, 0xc3, 53, 0};
   EXPECT_EQ(encode_message(HintList{{{make_key(1, 2, 53), HintKind::kProvisionalFlow, 2}}}), encoded);
   encoded[1] = 0x84;
+  EXPECT_EQ(decode_message(encoded), (Message{HintList{{{make_key(1, 2, 53), HintKind::kFirstFragment}}}}));
+  encoded[1] = 0x85;
   EXPECT_THROW(decode_message(encoded), DecodeError) << "an unknown kind";
 }
 

@@ -75,18 +75,19 @@ TEST(ExpectedReply, FollowsNoAnswerToASpoofedSegment) {
   }
 }
 
+/// Mirrors one packet of kKey under `rules`. Returns the number of hints.
+size_t mirror_flow_packet(TestTracker& tracker, const rules::RuleSet& rules, bool is_outbound) {
+  const Bytes datagram = build_datagram(make_packet(kKey, is_outbound));
+  const auto summaries = tracker.intake.process_datagrams(std::array{ByteView(datagram)}, &rules, {});
+  tracker.confirmer.add_summaries(summaries, rules, tracker.now, false, tracker.confirmations);
+  return tracker.intake.get_requests().size();
+}
+
 /// Mirrors a request of the server's client socket and its reply under `rules`. Returns the number of hints.
 size_t mirror_request(TestTracker& tracker, const rules::RuleSet& rules, bool is_request_lost = false) {
-  size_t hint_count = 0;
   tracker.now += 1100ms;
-  for (const bool is_outbound : {true, false}) {
-    if (is_outbound && is_request_lost) continue;
-    const Bytes datagram = build_datagram(make_packet(kKey, is_outbound));
-    const auto summaries = tracker.intake.process_datagrams(std::array{ByteView(datagram)}, &rules, {});
-    tracker.confirmer.add_summaries(summaries, rules, tracker.now, false, tracker.confirmations);
-    hint_count += tracker.intake.get_requests().size();
-  }
-  return hint_count;
+  const size_t hint_count = is_request_lost ? 0 : mirror_flow_packet(tracker, rules, true);
+  return hint_count + mirror_flow_packet(tracker, rules, false);
 }
 
 // The tracker receives the packets of a flow that the remote started, so this limits the fixes of KnownHintIssues.
@@ -113,7 +114,10 @@ TEST(KnownHintIssues, UnprovenFlowGetsNoSessionAfterAPushClosesItsPort) {
   tracker.mirror_exchange(kKey);
   ASSERT_TRUE(tracker.confirmations.empty());
   const rules::RuleSet closed_rules(make_spec_with_closed_ports());
-  for (int count = 0; count < 2; ++count) mirror_request(tracker, closed_rules);
+  for (const bool is_outbound : {true, false, true, false}) {
+    tracker.now += 1100ms;
+    mirror_flow_packet(tracker, closed_rules, is_outbound);
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tracker.confirmations.empty()), "confirmations");
 }
 

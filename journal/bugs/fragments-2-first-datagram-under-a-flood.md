@@ -1,0 +1,14 @@
+# A small flood of fragments costs some new clients their first datagram (open)
+
+**Found by:** a model tester (fragments). It came with the fix of [players-1](players-1-unrelated-fragments-fill-reassembly.md); release 0.1.0 dropped
+such fragments even without a flood.
+
+**Symptom:** Beside 25 unrelated fragments per second, each new client whose fragments arrive in reverse order needs one retransmission. So does
+one whose later fragments reach [another filter](fragments-1-later-fragments-at-another-filter.md). None fails to join.
+
+**Cause:** The flood takes the tokens of `UnrelatedFragmentLimiter`.
+
+**Why it is open:** Until its first fragment has passed, a client's fragment equals the flood's, and filters buffer no packets. Passing both stops the
+fragmented datagrams of all sessions from 28 fragments per second on (IPv4: 56), which is worse than a retransmission. No fix was built.
+
+**Test:** `KnownFragmentIssues.ReorderedFirstDatagramPassesUnderAFlood` is expected to fail.

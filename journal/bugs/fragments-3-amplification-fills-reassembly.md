@@ -1,0 +1,19 @@
+# DNS amplification filled a server's reassembly memory (open for reordered or split fragments)
+
+**Found by:** a model tester (fragments), as a remainder of [players-1](players-1-unrelated-fragments-fill-reassembly.md). Release 0.1.0 passed this case.
+
+**Symptom:** 500 resolvers sent 2,000 complete replies of 4,000 bytes per second. After 5 s, the sessions lost every fragmented datagram.
+
+**Cause:** One admitted first fragment gave a resolver's later fragments rank 3 for 15 s, also those whose own first fragment was dropped.
+
+**Fix:** A filter remembers each dropped first fragment for 1 s, and drops the later fragments of that datagram. Addresses with a session are exempt, so
+a forged first fragment cannot affect them. In the tester's case no session loses a datagram.
+
+**Cost:** 640 KiB per filter with the hints' table, and a hash and a store for each dropped first fragment that is classified.
+
+**Still open:** If the flood's later fragments come first, reach another filter or are lost, its admitted first fragments stay incomplete, as in release 0.1.0.
+An overloaded worker also sheds the fragments of a datagram independently. Only the split was run, in a unit test. A hint for each dropped first fragment would
+arrive after its later fragments, and at the flood's rate. A fix must buffer fragments; none was built.
+
+**Test:** `Fragments.OfAnAmplificationFloodShareTheVerdictOfTheirFirstFragment` and `PassAfterADroppedFirstFragmentIfAnotherPassesOrTheirAddressHasASession`.
+`KnownFragmentIssues.AmplificationAtSeveralFiltersCannotFillTheReassemblyMemory` is expected to fail.
