@@ -64,3 +64,14 @@ These runs say nothing about their bugs.
 
 All 42 cases of tier 3 ran once, unchanged, on 5d781e5 with the [second fix of router-2](bugs/router-2-observe-tcp-quotas.md). All 42 passed; none
 failed or was invalid. Each had two cores, which it shared with builds and unit tests.
+
+## Tier 1 and the held cases between 971322b and 1205f31
+
+Each case ran once, unchanged, on two cores of a busy machine. The first 41 of tier 1 ran on 971322b, the other 47 on 1205f31, and `held` on 2e67a09.
+
+| Result | Cases |
+|---|---|
+| Passed | 70 of tier 1, and all 11 of `held` |
+| Failed | `K3/filters-cut-off`, as above. `disks-2/concurrent-snapshots-one-tracker`: no filter was verified in 90 s; alone on four cores it passed. |
+| Invalid, as in their first run above; the adapted copies were not rerun | `expiry-1/filter-after-turnover`, `expiry-1/warm-filter-after-turnover`, `expiry-15/long-absence`, both of `replication-2`, `review-3/long-absence`, `connectors-8/upgrade-without-bird`, `connectors-1/strict-rp-filter`, `connectors-2/next-hop-router`, `record-3/drained-share-sessions`, both of `api-1`, `api-2/rollback-target`, `api-3/edits-blocked`, `record-6/edits-blocked` |
+| Invalid because the harness was 2.7 s late | `K22/weak-quota` |

@@ -161,3 +161,15 @@ A model reviewer who had not written it read that commit's change to an existing
 
 Model testers who had written none of them read the remaining changes to existing tests, in 04af509, 1000325, 5bdd817 and 7d856cb. They add arguments to fixtures,
 split a fixture's function and remove marks of expected failure. All are **as strict** as before.
+
+## Changes after 5d781e5
+
+Model testers who had not written them compared these with 5d781e5, mostly by reading.
+
+| Tests | Verdict |
+|---|---|
+| Rollbacks and edit records (29821e7), replacements and the history (8e63b84 to 57e7c96), TCP handshake records and `coverage` (5f66379, 4cb48ef) | **As strict or stricter.** The fixture of `ReplacementMonitorTest` supplies the router count itself, so it does not cover `DrainController::refresh_router_count`. |
+| `Fragments.OfANewClientPassInAnyOrder…` (6e7e12c) | **As strict.** It had required forged fragments to pass; its check of the sixteenth moved to another test. |
+| The operator test's flood (75e35ff) | **As strict.** The assertions, tolerances, rate and timeouts are the same. |
+| `test_a_server_link_without_carrier_causes_no_routing_loop[node_link-1]`, `test_a_probe_returns_if_the_server_route_is_in_another_table`, `test_a_probe_returns_only_while_the_server_link_has_carrier` | **Expected failures again,** with their assertions. The setting that made them pass caused loops and losses without a fault. The README lists their bugs. |
+| The other changes in `tests/interop` | **As strict.** Each expected failure fails at the assertion that its mark covers. |
