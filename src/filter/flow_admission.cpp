@@ -19,6 +19,16 @@ constexpr uint8_t kAdoptionPacketCount = 4;
 /// filters would take the share that this one uses.
 constexpr uint32_t kCountedFragmentRateMax = 1000;
 
+/// The values of SharedState::first_fragment_verdicts.
+constexpr uint32_t kFirstFragmentPassed = 0;
+constexpr uint32_t kFirstFragmentDropped = 1;
+
+/// Returns whether the latest first fragment of an address pair passed. A later drop gives its entry Rank::kInvalid.
+bool has_passed_first_fragment(const FlowCache::Flow& pair, FlowCache::Time now) {
+  const std::optional<FlowCache::Entry> entry = pair.touch_entry(now);
+  return entry && entry->priority.rank != Rank::kInvalid;
+}
+
 bool are_tcp_flags_valid(uint8_t flags) {
   if ((flags & kTcpSyn) != 0) return (flags & (kTcpFin | kTcpRst)) == 0;
   return (flags & (kTcpAck | kTcpRst)) != 0;
@@ -417,8 +427,7 @@ bool FlowAdmission::is_heavy(const Packet& packet, const rules::ServerLimits& li
 }
 
 void FlowAdmission::record_first_fragment(const Packet& packet) {
-  // A retransmission may reuse the identification.
-  if (is_datagram_dropped(packet)) state_.dropped_datagrams.insert_pair(hash_datagram(packet), cache_time_, 0);
+  state_.first_fragment_verdicts.insert_pair(hash_datagram(packet), cache_time_, kFirstFragmentPassed);
   state_.record_first_fragment(packet.source, packet.destination, cache_time_);
   const uint64_t pair_hash = hash_pair(packet);
   if (state_.hinted_fragment_pairs.find_value(pair_hash, cache_time_)) return;
@@ -428,12 +437,13 @@ void FlowAdmission::record_first_fragment(const Packet& packet) {
 }
 
 void FlowAdmission::record_dropped_datagram(const Packet& packet) {
-  state_.dropped_datagrams.insert_pair(hash_datagram(packet), cache_time_, 1);
-}
-
-bool FlowAdmission::is_datagram_dropped(const Packet& fragment) const {
-  return !state_.dropped_datagrams.is_empty(cache_time_) &&
-         state_.dropped_datagrams.find_value(hash_datagram(fragment), cache_time_) == 1U;
+  state_.first_fragment_verdicts.insert_pair(hash_datagram(packet), cache_time_, kFirstFragmentDropped);
+  // Otherwise one admitted datagram would let every reordered fragment of a reflector pass.
+  const uint64_t pair_hash = hash_pair(packet);
+  state_.unrelated_fragment_limiter.clear_token_count(pair_hash, cache_time_);
+  const FlowCache::Flow pair = state_.flow_cache.locate_flow(pair_hash);
+  if (has_passed_first_fragment(pair, cache_time_))
+    pair.insert_entry({.priority = {Rank::kInvalid, kWeightMax}}, cache_time_);
 }
 
 void FlowAdmission::raise_fragment_share(Candidate& candidate) {
@@ -448,10 +458,14 @@ Reason FlowAdmission::admit_later_fragment(Candidate& candidate) {
   const FlowCache::Flow pair = state_.flow_cache.locate_flow(pair_hash);
   pair.prefetch();
   const PairLevel level = state_.address_index.find(pair_hash);
-  // A forged first fragment must not affect an address with a session.
-  if (level == PairLevel::kNone && is_datagram_dropped(*candidate.packet)) return Reason::kUnrelatedFragment;
   Rank rank = level >= PairLevel::kStrong ? Rank::kVerified : Rank::kKnownAddress;
-  if (level == PairLevel::kNone) rank = pair.touch_entry(cache_time_) ? Rank::kRetry : Rank::kInvalid;
+  // A forged first fragment must not affect an address with a session.
+  if (level == PairLevel::kNone) {
+    const std::optional<uint32_t> verdict =
+        state_.first_fragment_verdicts.find_value(hash_datagram(*candidate.packet), cache_time_);
+    if (verdict == kFirstFragmentDropped) return Reason::kUnrelatedFragment;
+    rank = verdict || has_passed_first_fragment(pair, cache_time_) ? Rank::kRetry : Rank::kInvalid;
+  }
   if (rank != Rank::kInvalid && is_heavy(*candidate.packet, *candidate.server.policy->limits, pair_hash)) {
     rank = level == PairLevel::kNone ? Rank::kOverAllowance : Rank::kFirstAttempt;
   }

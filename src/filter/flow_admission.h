@@ -69,7 +69,6 @@ class FlowAdmission {
   uint64_t hash_datagram(const Packet& fragment) const {
     return FragmentCache::hash_fragment(state_.flow_hash, fragment);
   }
-  bool is_datagram_dropped(const Packet& fragment) const;
   uint64_t hash_allowance(const Candidate& candidate, FlowCache::Evidence evidence) const;
   /// Returns whether `source` may keep Rank::kVerified for a provisional flow whose entry is being renewed.
   bool try_charge_renewal(const Address& source);

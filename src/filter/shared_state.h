@@ -96,7 +96,7 @@ struct SharedState {
     rate_meter.prefault_memory();
     fragment_cache.prefault_memory();
     allowed_fragments.prefault_memory();
-    dropped_datagrams.prefault_memory();
+    first_fragment_verdicts.prefault_memory();
     hinted_fragment_pairs.prefault_memory();
     unrelated_fragment_limiter.prefault_memory();
     unused_answers.prefault_memory();
@@ -128,8 +128,8 @@ struct SharedState {
   /// The index of the rule that allowed an address's latest first fragment.
   PairCache allowed_fragments{size_t{1} << 14, FlowCache::kProvisionalLifetime};
   static_assert(rules::kRuleCountMax <= PairCache::kValueLimit);
-  /// By FragmentCache::hash_fragment: 1 if this filter dropped the datagram's first fragment.
-  PairCache dropped_datagrams{size_t{1} << 14, FlowCache::to_time(std::chrono::seconds(1))};
+  /// By FragmentCache::hash_fragment: whether this filter passed or dropped a datagram's first fragment.
+  PairCache first_fragment_verdicts{size_t{1} << 14, FlowCache::to_time(std::chrono::seconds(1))};
   /// The address pairs for which this filter has just sent a HintKind::kFirstFragment.
   PairCache hinted_fragment_pairs{size_t{1} << 12, FlowCache::to_time(std::chrono::seconds(1))};
   UnrelatedFragmentLimiter unrelated_fragment_limiter{flow_hash};

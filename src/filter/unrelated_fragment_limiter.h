@@ -31,10 +31,14 @@ class UnrelatedFragmentLimiter {
 
   /// Call it when a first fragment passes any filter, so that the fragments of new clients are not limited.
   void refund_tokens(const Address& server, uint64_t pair_hash, FlowCache::Time cache_time) {
+    if (const uint32_t count = clear_token_count(pair_hash, cache_time)) get_bucket(server).refund(count * kTokenCost);
+  }
+
+  /// Returns the number of tokens that the pair has taken, and excludes them from later refunds.
+  uint32_t clear_token_count(uint64_t pair_hash, FlowCache::Time cache_time) {
     const uint32_t count = token_counts_.find_value(pair_hash, cache_time).value_or(0);
-    if (count == 0) return;
-    token_counts_.insert_pair(pair_hash, cache_time, 0);
-    get_bucket(server).refund(count * kTokenCost);
+    if (count != 0) token_counts_.insert_pair(pair_hash, cache_time, 0);
+    return count;
   }
 
   void prefault_memory() const {

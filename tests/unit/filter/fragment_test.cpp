@@ -179,6 +179,31 @@ TEST(Fragments, OfAnAmplificationFloodShareTheVerdictOfTheirFirstFragment) {
   EXPECT_LT(forwarded_count, 2000);
 }
 
+TEST(Fragments, OfAFastAmplificationFloodWithSomeReorderingCannotFillTheReassemblyMemory) {
+  TestFilter test;
+  int incomplete_count = 0;
+  for (uint32_t number = 0; number < 300'000; ++number, test.context.now += 100us) {
+    const PacketSpec reply = make_amplified_reply(number);
+    const bool is_reversed = number % 50 == 0;
+    const bool is_forwarded = test.is_forwarded(make_fragment(reply, number, is_reversed ? 1480 : 0));
+    incomplete_count += test.is_forwarded(make_fragment(reply, number, is_reversed ? 0 : 1480)) != is_forwarded ? 1 : 0;
+  }
+  EXPECT_LT(incomplete_count, kReassemblyCapacity * 2 / 3);
+}
+
+TEST(Fragments, FollowTheirAdmittedFirstFragmentPastADroppedOneOfTheirAddress) {
+  TestFilter test;
+  test.send_traffic(1000, 2s, make_unrelated_fragment);
+  const PacketSpec join = make_udp(kPlayer, 5000);
+  EXPECT_EQ(test.get_reason(make_fragment(join, 1, 0)), Reason::kAdmitted);
+  EXPECT_EQ(test.get_reason(make_fragment(make_udp(kPlayer, 5000, kServer, 1053), 2, 0)), Reason::kClosedPort);
+  for (const uint16_t offset : {1480, 2960})
+    EXPECT_EQ(test.get_reason(make_fragment(join, 1, offset)), Reason::kFragment);
+  EXPECT_EQ(test.get_reason(make_fragment(join, 3, 0)), Reason::kProvisional);
+  for (const uint16_t offset : {1480, 2960})
+    EXPECT_EQ(test.get_reason(make_fragment(join, 4, offset)), Reason::kFragment);
+}
+
 TEST(Fragments, PassAfterADroppedFirstFragmentIfAnotherPassesOrTheirAddressHasASession) {
   TestFilter test;
   const PacketSpec closed_port_spec = make_udp(kPlayer, 5000, kServer, 1053);
