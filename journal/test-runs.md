@@ -261,3 +261,15 @@ On 44d955f, at a load average of 75 to 85 on 32 cores, lint and CTest passed, an
 | The sum of the filters' counts was divided by the first filter's interval | The intervals differed by up to 111 ms, which gave 7,595 to 8,309 with a steady sender | The sum of each filter's own rate: 7,964 to 8,021 |
 
 The filters counted correctly: that sum was within 0.7% of the sender's traced rate. With both fixes, 10 of 10 runs passed, two at a time on 4 cores.
+
+## The admission case `Fragments` on shared cores
+
+This case runs 19 nodes. It failed repeatedly beside builds and other clusters with "the loop was late", which is the harness's check of its own rate.
+
+| Load on 4 cores | Result |
+|---|---|
+| Two copies | 4 of 4 passed. One copy on 2 cores passed too. |
+| Two copies and 8 busy loops | 2 of 4 were invalid, 1.8 and 2.0 s late |
+| The same, with the harness above the nodes' priority | 2 of 4 lost 13 and 19% of the fragments; where was not traced |
+
+So a higher priority only moves the shortage of CPU time to the nodes, and it was not kept. The suite gives each worker 4 cores of its own.
