@@ -21,8 +21,6 @@ using boost::system::error_code;
 /// A new attempt replaces the kernel's retransmission of the SYN after 1 s. No usable link has a longer round trip.
 constexpr std::chrono::milliseconds kConnectTimeout{100};
 constexpr std::chrono::milliseconds kPreambleTimeout{2000};
-/// The kernel closes a connection after this long without an acknowledgement, or with a zero window.
-constexpr int kUnacknowledgedTimeoutMilliseconds = 2000;
 constexpr int kKeepaliveSeconds = 5;
 /// Keeps the backlog in the process, where Environment::get_queued_bytes can pace its sender.
 constexpr int kUnsentBytesMax = 512 << 10;
@@ -37,7 +35,7 @@ void configure_socket(asio::ip::tcp::socket& socket) {
   socket.non_blocking(true);
   socket.set_option(asio::ip::tcp::no_delay(true));
   socket.set_option(asio::socket_base::keep_alive(true));
-  for (const auto& [name, value] : {std::pair{TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMilliseconds},
+  for (const auto& [name, value] : {std::pair{TCP_USER_TIMEOUT, static_cast<int>(kUnacknowledgedTimeout.count())},
                                     {TCP_KEEPIDLE, kKeepaliveSeconds},
                                     {TCP_KEEPINTVL, kKeepaliveSeconds},
                                     {TCP_NOTSENT_LOWAT, kUnsentBytesMax}}) {

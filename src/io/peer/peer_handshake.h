@@ -26,7 +26,9 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   boost::asio::awaitable<void> send_output();
   /// Sends what the socket accepts without blocking, outside the event loop. Returns true if no output remains.
   bool try_send_output();
-  bool detect_unresponsive_peer(Instant now) { return monitor_.detect_unresponsive_peer(socket_.native_handle(), now); }
+  bool detect_unresponsive_peer(Instant now, bool has_deadline) {
+    return monitor_.detect_unresponsive_peer(socket_.native_handle(), now, has_deadline);
+  }
   /// Takes the socket and the session out of this event loop.
   PeerReceiver::Connection release();
   /// Makes the pending operations fail.

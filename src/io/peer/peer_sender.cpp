@@ -82,7 +82,7 @@ bool PeerSender::try_write_queue() {
 
 /// TCP's exponential back-off must not prolong a partition that has ended. Only the bulk channel has no deadline.
 bool PeerSender::must_reconnect() {
-  return channel_ != replication::Channel::kBulk && connection_->detect_unresponsive_peer(read_clock());
+  return connection_->detect_unresponsive_peer(read_clock(), channel_ != replication::Channel::kBulk);
 }
 
 void PeerSender::end_idle_state() {

@@ -120,6 +120,29 @@ TEST_F(PeerNetworkTest, LiveLinkDoesNotWaitForRetransmissionBackoffAfterAPartiti
   }).join();
 }
 
+TEST_F(PeerNetworkTest, NoLinkWaitsForALongRetransmissionTimeout) {
+  std::jthread([this] {
+    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "network namespaces need CAP_SYS_ADMIN";
+    // rto_min has the effect of the round trips that TCP measures on a slow link with a deep queue.
+    ASSERT_EQ(std::system("ip link set lo up && ip route add local 127.64.0.0/16 dev lo table local rto_min 60s"), 0);
+    start_peers();
+    for (const Channel channel : {Channel::kLive, Channel::kBulk}) {
+      send_message(channel, make_message(10, 1));
+      receiver_->wait_for_event(channel);
+      ASSERT_EQ(std::system("nft 'table ip cut { chain input { type filter hook input priority 0; policy drop; }; }'"),
+                0);
+      bool is_disconnected = false;
+      for (const Instant deadline = read_clock() + 10s; !is_disconnected && read_clock() < deadline;) {
+        send_message(channel, make_message(10, 2));
+        std::this_thread::sleep_for(20ms);
+        is_disconnected = !sender_->network.take_events(channel).empty();
+      }
+      EXPECT_TRUE(is_disconnected) << "channel " << static_cast<int>(channel);
+      ASSERT_EQ(std::system("nft delete table ip cut"), 0);
+    }
+  }).join();
+}
+
 TEST_F(PeerNetworkTest, AbandonedHandshakeCostsNoKeyExchange) {
   using boost::asio::ip::tcp;
   boost::asio::io_context context;
