@@ -70,6 +70,15 @@ void UnreadyDiagnosis::report_lasting_wait() {
                              fmt::format("not ready for {} s: {}", second_count, describe_wait())});
 }
 
+std::string UnreadyDiagnosis::describe_transfer() const {
+  const std::optional<NodeId> donor = loader_.get_donor();
+  if (!donor || loader_.is_donor_silent()) {
+    return join_clauses(
+        {"lost the donor " + format_node(donor ? donor : loader_.get_failed_donor()), describe_voters()});
+  }
+  return fmt::format("{:.0f}% from {}", 100 * loader_.get_fraction().value_or(0), format_node(donor));
+}
+
 std::string UnreadyDiagnosis::describe_cause(UnreadyStep step) const {
   switch (step) {
     case UnreadyStep::kRemoved:
@@ -78,9 +87,7 @@ std::string UnreadyDiagnosis::describe_cause(UnreadyStep step) const {
     case UnreadyStep::kFindingDonor:
       return loader_.get_donor() ? "asking " + format_node(loader_.get_donor()) : describe_voters();
     case UnreadyStep::kLoadingSnapshot:
-      if (!loader_.get_donor())
-        return join_clauses({"lost the donor " + format_node(loader_.get_failed_donor()), describe_voters()});
-      return fmt::format("{:.0f}% from {}", 100 * loader_.get_fraction().value_or(0), format_node(loader_.get_donor()));
+      return describe_transfer();
     case UnreadyStep::kVerifyingTable:
       return join_clauses({"streaming from " + format_node(subscriber_.get_upstream()), describe_voters()});
     case UnreadyStep::kBecomingCurrent: {

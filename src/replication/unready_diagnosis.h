@@ -23,6 +23,7 @@ class UnreadyDiagnosis {
  private:
   [[nodiscard]] std::string describe_cause(UnreadyStep step) const;
   [[nodiscard]] std::string describe_voters() const;
+  [[nodiscard]] std::string describe_transfer() const;
   [[nodiscard]] std::string describe_missing_quorum() const;
   [[nodiscard]] std::string describe_rules() const;
   [[nodiscard]] std::string format_node(std::optional<NodeId> node) const;

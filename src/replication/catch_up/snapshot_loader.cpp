@@ -9,6 +9,8 @@ namespace {
 constexpr uint64_t kWindowBytes = kMessageSizeMax / 2;
 constexpr uint64_t kWindowPartitionCountMin = 2;
 constexpr uint64_t kWindowPartitionCountMax = 32;
+/// An overloaded donor's bulk thread can wait for a core for over 10 s.
+constexpr Duration kStallTimeoutMax = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -21,7 +23,8 @@ SnapshotLoader::SnapshotLoader(Core& core)
       store_(core.store),
       peers_(core.peers),
       view_(core.view),
-      outbox_(core.outbox) {}
+      outbox_(core.outbox),
+      donor_selector_(core) {}
 
 void SnapshotLoader::start(NodeId donor, bool donor_wins) {
   if (!is_table_writable_ || clock_.get_now() < retry_time_) return;
@@ -40,6 +43,7 @@ void SnapshotLoader::handle_start(NodeId source, const SnapshotStart& start) {
   if (start.partition_count == 0 || !prepare_store(start)) return fail();
   store_.start_snapshot(start.state, false, {start.partition_count, start.session_count});
   claim_.reset();
+  if (load_start_time_ == kNever) load_start_time_ = clock_.get_now();
   transfer_->has_started = true;
   transfer_->donor_generation = start.generation;
   transfer_->store_generation = store_.get_generation();
@@ -126,6 +130,7 @@ void SnapshotLoader::request_snapshot_parts() {
   // While this thread was descheduled it asked for nothing, which is not the donor's failure.
   progress_time_ = std::max(progress_time_, clock_.get_resume_time());
   verify_claim();
+  if (store_.has_version()) load_start_time_ = kNever;
   if (!transfer_) return;
   if (transfer_->has_started && store_.is_verified()) return abort();
   if (store_.get_phase() == Store::Phase::kVerifying && transfer_->has_started &&
@@ -138,15 +143,7 @@ void SnapshotLoader::request_snapshot_parts() {
     return fail("the donor restarted");
   const Peer& donor = peers_.get_peer(transfer_->donor);
   if (transfer_->has_started && !donor.summary.applied.is_set()) return fail("the donor lost its table");
-  // A transfer that has not begun loses nothing by changing its donor.
-  const bool can_donate = peers_.can_fetch_from(transfer_->donor) && donor.summary.applied.is_set();
-  if (!transfer_->has_started && !can_donate && clock_.has_elapsed(progress_time_, 2 * kPollInterval)) {
-    return fail();
-  }
-  if (clock_.has_elapsed(progress_time_, kStallTimeout)) return fail("the transfer stalled");
-  if (clock_.has_elapsed(std::max(peers_.get_peer(transfer_->donor).summary_time, progress_time_), kResponseTimeout)) {
-    return fail("the donor stopped answering");
-  }
+  if (const std::optional<std::string_view> reason = find_expired_timeout()) return fail(*reason);
   if (!clock_.poll_timer(transfer_->request_time, transfer_->has_started ? kResponseTimeout : kPeerTimeout)) return;
   if (!transfer_->has_started) {
     transfer_->request_time = clock_.get_now();
@@ -155,6 +152,33 @@ void SnapshotLoader::request_snapshot_parts() {
     transfer_->requested_count = transfer_->received_count;
     request_partitions();
   }
+}
+
+std::optional<std::string_view> SnapshotLoader::find_expired_timeout() const {
+  if (clock_.is_recent(progress_time_, 2 * kPollInterval)) return std::nullopt;
+  const NodeId donor_id = transfer_->donor;
+  const Peer& donor = peers_.get_peer(donor_id);
+  Duration stall_timeout = kStallTimeout;
+  if (store_.get_phase() <= Store::Phase::kLoading && donor.summary.is_verified) {
+    // A restart discards the received partitions and the replies in flight, and gains nothing with the same donor.
+    const bool has_other_donor = donor_selector_.select_donor(donor_id).value_or(donor_id) != donor_id;
+    if (!has_other_donor && clock_.is_recent(progress_time_, kStallTimeoutMax)) return std::nullopt;
+    // The other donors may be as slow. The timeout grows with the time spent loading, so that one transfer finishes.
+    if (transfer_->has_started && load_start_time_ != kNever) {
+      stall_timeout = std::clamp(progress_time_ - load_start_time_, kStallTimeout, kStallTimeoutMax);
+    }
+  }
+  // A transfer that has not begun loses nothing by changing its donor.
+  const bool can_donate = peers_.can_fetch_from(donor_id) && donor.summary.applied.is_set();
+  if (!transfer_->has_started && !can_donate) return "the donor is unavailable";
+  if (clock_.has_elapsed(progress_time_, stall_timeout)) return "the transfer stalled";
+  if (is_donor_silent()) return "the donor stopped answering";
+  return std::nullopt;
+}
+
+bool SnapshotLoader::is_donor_silent() const {
+  return transfer_ &&
+         clock_.has_elapsed(std::max(peers_.get_peer(transfer_->donor).summary_time, progress_time_), kResponseTimeout);
 }
 
 void SnapshotLoader::fail(std::string_view reason) {

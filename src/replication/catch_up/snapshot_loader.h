@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "replication/catch_up/upstream_selector.h"
 #include "replication/core/core.h"
 
 namespace seawall::replication {
@@ -30,6 +31,8 @@ class SnapshotLoader {
   [[nodiscard]] std::optional<NodeId> get_donor() const;
   /// Returns the donor of the last transfer that failed.
   [[nodiscard]] std::optional<NodeId> get_failed_donor() const { return failed_donor_; }
+  /// Returns true if the current donor has sent nothing for kResponseTimeout.
+  [[nodiscard]] bool is_donor_silent() const;
   [[nodiscard]] Instant get_progress_time() const { return progress_time_; }
   [[nodiscard]] std::optional<double> get_fraction() const;
   /// Returns true if the last donor's cluster has more capacity than this node.
@@ -55,6 +58,8 @@ class SnapshotLoader {
   bool prepare_store(const SnapshotStart& start);
   void request_partitions();
   void verify_claim();
+  /// Returns the reason to give up the transfer, if a timeout has expired.
+  [[nodiscard]] std::optional<std::string_view> find_expired_timeout() const;
   /// Reports `reason` if the transfer had begun.
   void fail(std::string_view reason = {});
 
@@ -67,12 +72,15 @@ class SnapshotLoader {
   const PeerTable& peers_;
   const ViewState& view_;
   Outbox& outbox_;
+  const UpstreamSelector donor_selector_;
   std::optional<Transfer> transfer_;
   /// A digest that a donor named at a version that this node has yet to reach.
   std::optional<DigestClaim> claim_;
   std::optional<NodeId> failed_donor_;
   Instant progress_time_ = kNever;
   Instant retry_time_ = kNever;
+  /// When the first of the transfers began that this node has tried since it last had a version.
+  Instant load_start_time_ = kNever;
   bool is_table_writable_ = true;
   bool is_capacity_too_low_ = false;
 };

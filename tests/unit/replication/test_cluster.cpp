@@ -35,7 +35,8 @@ void TestNode::send(NodeId target, Channel channel, SharedBytes message) {
   }
   if (!cluster_.nodes.contains(target) || cluster_.cut_links.contains({id_, target})) return;
   TestNode& node = cluster_.get_node(target);
-  node.deliveries_.emplace(cluster_.now + cluster_.link_delay,
+  const Instant send_time = channel == Channel::kBulk ? std::max(cluster_.now, bulk_resume_time) : cluster_.now;
+  node.deliveries_.emplace(send_time + cluster_.link_delay,
                            [&node, source = id_, channel, message = std::move(message)](Instant now) {
                              node.replica.on_message(source, channel, *message, now);
                            });

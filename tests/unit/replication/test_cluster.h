@@ -74,6 +74,8 @@ class TestNode final : public Environment {
   bool can_load_rules = true;
   bool has_wire_version_1 = false;
   Duration rule_store_delay{};
+  /// Bulk messages from this node are delivered no earlier than this, as if its bulk thread were descheduled.
+  Instant bulk_resume_time;
   /// The node's clock is behind that of the cluster by this much.
   Duration clock_lag{};
   bool are_workers_running = true;

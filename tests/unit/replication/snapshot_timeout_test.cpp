@@ -1,0 +1,84 @@
+#include <gtest/gtest.h>
+
+#include "tests/unit/replication/test_cluster.h"
+
+namespace seawall::replication {
+namespace {
+
+constexpr NodeId kFilter = 3;
+constexpr std::array<NodeId, 3> kVoters{0, 1, 2};
+
+class SnapshotTimeoutTest : public testing::Test {
+ protected:
+  SnapshotTimeoutTest() {
+    cluster.options.max_sessions = 1'000'000;
+    cluster.start_all();
+    cluster.link_delay = 5ms;
+  }
+
+  void kill_all_voters_but_one() {
+    for (const NodeId id : {1, 2}) cluster.kill_node(id);
+  }
+
+  Status get_filter_status() { return cluster.get_node(kFilter).get_status(); }
+
+  void start_transfer() {
+    cluster.start_node(kFilter);
+    ASSERT_TRUE(cluster.run_until([this] { return get_filter_status().snapshot_fraction > 0; }));
+    ASSERT_LT(get_filter_status().snapshot_fraction, 0.5);
+  }
+
+  bool wait_until_verified(Duration timeout) {
+    return cluster.run_until([this] { return get_filter_status().is_verified; }, timeout);
+  }
+
+  TestCluster cluster{3, 1};
+};
+
+TEST_F(SnapshotTimeoutTest, TransferFromTheOnlyDonorContinuesAfterAStall) {
+  kill_all_voters_but_one();
+  start_transfer();
+  cluster.get_node(0).bulk_resume_time = cluster.now + 12s;
+  EXPECT_TRUE(wait_until_verified(15s));
+  EXPECT_EQ(get_filter_status().counters.snapshots_started, 1);
+}
+
+TEST_F(SnapshotTimeoutTest, TransferFromTheOnlyDonorContinuesAfterANetworkPartition) {
+  kill_all_voters_but_one();
+  start_transfer();
+  cluster.cut_link(0, kFilter);
+  cluster.run_for(3s);
+  cluster.cut_links.clear();
+  EXPECT_TRUE(wait_until_verified(3s));
+  EXPECT_EQ(get_filter_status().counters.snapshots_started, 1);
+}
+
+TEST_F(SnapshotTimeoutTest, TransferFinishesWhenEveryDonorStallsRepeatedly) {
+  start_transfer();
+  for (int stall_count = 0; stall_count < 30 && !get_filter_status().is_verified; ++stall_count) {
+    for (const NodeId id : kVoters) cluster.get_node(id).bulk_resume_time = cluster.now + 2s;
+    cluster.run_for(2s + 30ms);
+  }
+  EXPECT_TRUE(get_filter_status().is_verified);
+  EXPECT_LE(get_filter_status().counters.snapshots_started, 3);
+}
+
+TEST_F(SnapshotTimeoutTest, WaitForTheOnlyDonorEndsWhenAnotherAnswers) {
+  for (const NodeId id : {1, 2}) cluster.cut_link(id, kFilter);
+  start_transfer();
+  cluster.kill_node(0);
+  cluster.run_for(3s);
+  cluster.cut_links.clear();
+  EXPECT_TRUE(wait_until_verified(1s));
+}
+
+TEST_F(SnapshotTimeoutTest, StalledDonorIsReplaced) {
+  for (const NodeId id : {1, 2}) cluster.cut_link(id, kFilter);
+  start_transfer();
+  cluster.get_node(0).bulk_resume_time = cluster.now + 1h;
+  cluster.cut_links.clear();
+  EXPECT_TRUE(wait_until_verified(3s));
+}
+
+}  // namespace
+}  // namespace seawall::replication
