@@ -14,6 +14,10 @@ the same donor. With another donor, the stall timeout is the time that the node 
 finishes even if all donors stall. A silent donor is replaced after 400 ms as before, and a restarted one at once.
 
 **Cost:** If a donor answers polls and never sends another part, a node that has been loading for over 1.5 s changes its donor later
-than before. The fix adds no CPU time: on cores that are busy enough, 16 transfers still take over 90 s.
+than before.
+
+**What remains:** With all 19 nodes and the flood on 2 cores of a loaded machine, the case still misses its 90 s (2 of 2 runs), now with
+one start per filter. Two filters that were examined gained 2 to 4% in about 27 s. On 4 cores it passes in 47 s. A higher priority for
+`peer-bulk` was not tried: it would take CPU time from the packet workers.
 
 **Tests:** `SnapshotTimeoutTest`. Before the fix, `TransferFinishesWhenEveryDonorStallsRepeatedly` had 31 starts and no table.
