@@ -141,6 +141,7 @@ RequestResult DrainController::stop_node(const SpareCheck& is_spare) {
   const std::scoped_lock lock(mutex_);
   RequestResult result = withdraw_from_routers(/*is_forced=*/false, is_spare);
   if (result.outcome != RequestOutcome::kSucceeded) return result;
+  if (!result.message.empty()) spdlog::warn("after this stop, {}", result.message);
   warn_unless_left(leave_membership().get());
   return result;
 }

@@ -112,3 +112,9 @@ def test_tracker_does_not_deny_a_block_that_a_filter_runs(cluster: LocalCluster)
     for path in partial_paths:
         path.rmdir()
     wait_until(lambda: CLIENT in read_blocks()[1])
+
+
+def test_a_stop_that_can_freeze_the_rules_logs_the_remedy(cluster: LocalCluster) -> None:
+    cluster.run("drain", "filter-1")
+    os.kill(cluster.get_nodes()["tracker-3"]["pid"], signal.SIGTERM)
+    wait_until(lambda: "rule changes fail. Keep all voters" in cluster.read_logs()["tracker-3"])

@@ -27,7 +27,7 @@ void Drain::start(RequestId request, bool is_forced) {
                   } else if (cancel_count != cancel_count_) {
                     environment_.complete_request(request, {RequestOutcome::kRefused, "the drain was cancelled"});
                   } else {
-                    begin_draining(request);
+                    begin_draining(request, result.message);
                   }
                 });
 }
@@ -37,7 +37,8 @@ void Drain::start_shutdown(RequestId request) {
   begin_draining(request);
 }
 
-void Drain::begin_draining(RequestId request) {
+void Drain::begin_draining(RequestId request, std::string warning) {
+  warning_ = std::move(warning);
   local_.summary.is_draining = true;
   local_.is_standby = false;
   if (!replacements_ && peers_.is_filter(peers_.get_local_id())) {
@@ -84,7 +85,7 @@ void Drain::advance_drain(Instant flush_point) {
   const std::optional<NodeId> primary = view_.find_primary();
   if (!starting_.empty() && (!peers_.is_voter(peers_.get_local_id()) || (primary && primary != peers_.get_local_id()) ||
                              clock_.poll_timer(start_time_, 2 * kLeaderTimeout))) {
-    complete_all(starting_, {});
+    complete_all(starting_, {RequestOutcome::kSucceeded, warning_});
   }
   if (finish_time_ == kNever) return;
   if (flush_point >= finish_time_ && !std::exchange(local_.report.requests_leave, true)) outbox_.request_poll();

@@ -36,7 +36,7 @@ class Drain {
   bool update_standby();
 
  private:
-  void begin_draining(RequestId request);
+  void begin_draining(RequestId request, std::string warning = {});
   void complete_all(std::vector<RequestId>& requests, const RequestResult& result);
 
   Environment& environment_;
@@ -49,6 +49,8 @@ class Drain {
   RequestClient& client_;
   uint64_t cancel_count_ = 0;
   std::vector<RequestId> starting_;
+  /// The message of the results for `starting_`; see describe_quorum_loss.
+  std::string warning_;
   Instant start_time_ = kNever;
   std::vector<RequestId> finishing_;
   /// When the workers stopped.

@@ -13,6 +13,18 @@ constexpr Duration kTokenLifetime = std::chrono::seconds(3);
 /// A request fails early when the cluster has had no primary for this long.
 constexpr Duration kNoPrimaryTimeout = std::chrono::seconds(3);
 
+/// Returns what the activation of a rule set needs, and the remedy. Only a voter hears every filter.
+std::string describe_activation_quorum(const PeerTable& peers) {
+  std::vector<std::string> silent_names;
+  for (const RosterEntry& node : peers.get_roster().nodes) {
+    const bool is_known = peers.is_voter(node.id) || (peers.is_filter(node.id) && peers.is_voter(peers.get_local_id()));
+    if (is_known && !peers.is_reachable(node.id)) silent_names.push_back(node.name);
+  }
+  return fmt::format(
+      "it needs two voters, and the third or most filters, to store it; {}check `seawall status` and the nodes' disks",
+      silent_names.empty() ? "" : fmt::format("start or reconnect {}, or ", fmt::join(silent_names, ", ")));
+}
+
 }  // namespace
 
 RequestClient::RequestClient(Core& core, RuleLibrary& library)
@@ -89,15 +101,18 @@ void RequestClient::send_requests() {
 }
 
 std::string RequestClient::describe_timeout(const Call& call) const {
-  if (const ReplicatedState& state = store_.get_state();
-      call.rule_set && (state.has_accepted(call.request.token) ||
+  const ReplicatedState& state = store_.get_state();
+  if (call.rule_set && (state.has_accepted(call.request.token) ||
                         (view_.find_primary() && state.stored_rules.version > state.active_rules.version))) {
     const bool is_earlier_set = state.stored_rules.version == call.stored_rule_version;
-    return fmt::format(
-        "{}rule set {} {} is not active yet: it needs two voters, and the third or most filters, to store it; check "
-        "`seawall status` and the nodes' disks",
-        is_earlier_set ? "this change has no result, because " : "", state.stored_rules.version,
-        is_earlier_set ? "from an earlier request" : "was accepted but");
+    return fmt::format("{}rule set {} {} is not active yet: {}",
+                       is_earlier_set ? "this change has no result, because " : "", state.stored_rules.version,
+                       is_earlier_set ? "from an earlier request" : "was accepted but",
+                       describe_activation_quorum(peers_));
+  }
+  // A new primary accepts no rule set until an activation quorum has followed its view.
+  if (call.rule_set && view_.find_primary()) {
+    return "the primary has not accepted this change: " + describe_activation_quorum(peers_);
   }
   return "no primary answered: the cluster needs two voting trackers; check `seawall status` and try again";
 }

@@ -76,7 +76,8 @@ std::optional<RequestResult> RequestServer::evaluate_drain(const Job& job) {
   std::optional<std::string> refusal = check_drain(peers_, job.source, stopping_nodes);
   const bool must_wait = refusal || has_only_new_replacements(peers_, job.source, stopping_nodes);
   if (must_wait && !clock_.poll_timer(job.start_time, kReplacementTimeout)) return std::nullopt;
-  return make_result(std::move(refusal));
+  if (refusal) return make_result(std::move(refusal));
+  return RequestResult{RequestOutcome::kSucceeded, describe_quorum_loss(peers_, job.source, stopping_nodes)};
 }
 
 std::optional<RequestResult> RequestServer::evaluate_abandonment(const Job& job, const NodeSet& nodes,

@@ -105,4 +105,18 @@ std::optional<std::string> check_drain(const PeerTable& peers, NodeId node, cons
       peers.is_filter(node) ? "no ready filter" : "fewer than two ready trackers");
 }
 
+std::string describe_quorum_loss(const PeerTable& peers, NodeId node, const NodeSet& stopping_nodes) {
+  const NodeCounts remaining = peers.count_nodes([&](NodeId other) {
+    return other != node && !stopping_nodes.test(other) && peers.is_reachable(other) &&
+           !peers.get_peer(other).summary.is_draining;
+  });
+  const Quorums quorums = peers.get_quorums();
+  if (quorums.is_activation_quorum(remaining)) return {};
+  return fmt::format(
+      "only {} of {} voters and {} of {} filters remain in service; while the others are stopped, {}. "
+      "Keep all voters, or two voters and most filters, running",
+      remaining.voter_count, peers.get_voters().size(), remaining.filter_count, peers.get_filters().size(),
+      quorums.is_insert_quorum(remaining) ? "rule changes fail" : "new flows get no session and rule changes fail");
+}
+
 }  // namespace seawall::replication
