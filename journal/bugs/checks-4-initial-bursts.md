@@ -19,5 +19,6 @@ grew gradually and a contended token cost twice as much, which repaid the burst.
 [admitted flows](probes-4-slow-start-drops-admitted-flows.md) lost packets, and [verified clients](slow-start-refuses-verified-clients.md) were refused.
 That is worse than one more second of a flood within its budget.
 
-**Test:** `test_server_total_holds_when_a_flood_begins` and `KnownBudgetIssues.RestartsOfAFilterAddNoBurst`, both expected to fail. The check
+**Test:** `test_server_total_holds_when_a_flood_begins`, `RestartsOfAFilterAddNoBurst`, `FilterStartsWithoutABurst`,
+`FiltersThatComeIntoUseAddNoBurst` and `LowRateAddsAtMostFourFlowsPerFilter`, all expected to fail. The check
 `p6-initial-burst` takes only an excess of up to one second of a filter's share at those moments; any other fails the run.

@@ -23,7 +23,11 @@ The other nodes had restarted with empty disks.
 | 16 | 10 s | 1,183 and 1,591 ms | 105, 434, 475 and 477 ms; 677 ms beside a build |
 
 **Still open:** With 16 filters, most runs exceed 250 ms. The holder still runs a key exchange with every peer in each direction, here on cores that
-it shared with 18 nodes. How much of the time that explains was not measured, and no test shows it.
+it shared with 18 nodes. How much of the time that explains was not measured. The replication protocol alone took at most 55 ms with 16 filters and
+94 ms with 32, in the unit tests' cluster with a link delay of 10 ms.
+
+**Test:** `ResumedHolder.FilterOfALargeSiteCatchesUpOrWithdrawsWithin250Milliseconds`, expected to fail. It shows that the other filters stay in use
+until the holder's links return. It takes the time for that from the table above, and does not measure real handshakes.
 
 **Cost:** A silent peer gets a handshake every 8.04 s instead of every 8.6 s. `TimeoutsDoubleTheTimeoutAndTheDelayUpToTheirLimits` demanded the
 long delay after timeouts. It now checks the same numbers for refusals, and the test above checks the timeouts.

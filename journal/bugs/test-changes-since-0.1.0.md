@@ -95,7 +95,7 @@ simulated revival for 3 s only, a one-worker budget has the tolerance of 64, and
 `needs_forced_recovery` in the simulator trusted the node's own message, so it could hide a needless wait. It now also needs the simulation's
 own record that two voters have failed together and no node is `ready`.
 
-These remain **open**:
+It left these points, whose [state](#checks-that-are-still-weaker) is below:
 
 - The extra bursts of `p6-initial-burst`, `StartWithABurst`, `budget_divisor_test.cpp` and, at rates below 4 per filter, the lab. They are
   [one bug](checks-4-initial-bursts.md).
@@ -111,7 +111,7 @@ three cases of `SilentRouterTest` run on filters again, the test of a router wit
 `FurtherSeedsHaveNoViolation` gives each released fault pattern its former number of seeds. The lab's test of a renumbered push expected the
 wider excuse, and failed once that was gone. It now expects a pass with a tracker fault, and a violation without one.
 
-These remain **open**:
+It left these points, whose [state](#checks-that-are-still-weaker) is below:
 
 - Once floods reach 90% of the site's budget, `server_load.cpp` bounds the joins at other servers only statistically. Release 0.1.0 had no such budget.
 - `joins.cpp` excuses a failed join whose mirror copy went to a stopped tracker. Whether the release did so too was not checked.
@@ -135,7 +135,7 @@ become weaker, and hid a bug.
 | `is_delivered` | It discards earlier packets first | **Stricter** |
 | `last_holder_test.cpp`, `RecentHitAtACutOffFilterRevivesNoOtherSession`, `reload_test.cpp`, `warm_recovery_test.cpp` | Expected failures became checks | **As strict or stricter,** with the same faults, delays and bounds |
 
-These remain **open**:
+It left these points, whose [state](#checks-that-are-still-weaker) is below:
 
 - Only unit tests cover the hold for class moves, each side with a stub of the other. No test fails if a node reports a scan as complete too early.
 - `test_a_next_hop_without_bird_keeps_the_traffic_if_no_probe_returns` is an expected failure that may also pass.
@@ -173,3 +173,25 @@ Model testers who had not written them compared these with 5d781e5, mostly by re
 | The operator test's flood (75e35ff) | **As strict.** The assertions, tolerances, rate and timeouts are the same. |
 | `test_a_server_link_without_carrier_causes_no_routing_loop[node_link-1]`, `test_a_probe_returns_if_the_server_route_is_in_another_table`, `test_a_probe_returns_only_while_the_server_link_has_carrier` | **Expected failures again,** with their assertions. The setting that made them pass caused loops and losses without a fault. The README lists their bugs. |
 | The other changes in `tests/interop` | **As strict.** Each expected failure fails at the assertion that its mark covers. |
+
+## Checks that are still weaker
+
+The product fails the released form of these checks. An expected failure shows each excess.
+
+| Check | Excess | Expected failure |
+|---|---|---|
+| `p6-initial-burst` | A burst for each flooded service, and at each restart | `test_server_total_holds_when_a_flood_begins`, `RestartsOfAFilterAddNoBurst` |
+| `StartWithABurst` | A filter's buckets start full | `FilterStartsWithoutABurst` |
+| `budget_divisor_test.cpp` | 1.6 s of burst instead of 1 s when 15 filters come into use | `FiltersThatComeIntoUseAddNoBurst` |
+| The lab's budget, below 4 per second and filter | 7 flows instead of 5.5 at a share of 0.5 | `LowRateAddsAtMostFourFlowsPerFilter` |
+| `server_load.cpp`, from 90% of the site's budget | 3 of 40 clients join a server whose flood is a fifth of its budget. P4 permits that. | `FloodAboveTheSiteBudgetBlocksNoJoinWithinAServersBudget` |
+| The simulator's forced recovery | A needless wait | `TwoRestartedVotersRecoverWithoutAStoppedFilter` |
+
+The other points of the second to fourth review are no weaker than in the release:
+
+| Point | State |
+|---|---|
+| `joins.cpp` excuses a copy to a stopped tracker | **As strict.** The release excused every join from 100 ms before any fault of a tracker until 1 s after it was ready again. |
+| Seed 97740 | **As strict.** It uses no pattern, so its faults are unchanged. |
+| Seeds 306059 and 303562 | **Restored,** although the release lacked them. Each now also runs with every pattern that it selected while there were 24 to 48. Whether they still fail without their fixes was not checked. |
+| The loopback token without root, the hold for class moves, and the router without probes | Gaps in new tests. The release had none of them. |

@@ -84,7 +84,7 @@ void complete_scenario(Scenario& scenario, Random& random) {
   }
 }
 
-Scenario generate_scenario(uint64_t seed, const std::string& pattern) {
+Scenario generate_scenario(uint64_t seed, const std::string& pattern, size_t pattern_count_max) {
   Random random = Random(seed).split_stream();
   const bool uses_pattern = random.draw_percent(50);
   const size_t voter_count = uses_pattern || random.draw_percent(85) ? 3 : 2;
@@ -98,7 +98,7 @@ Scenario generate_scenario(uint64_t seed, const std::string& pattern) {
     add_fault_pattern(scenario, pattern, random);
   } else if (uses_pattern) {
     const std::vector<std::string> patterns = list_fault_patterns();
-    add_fault_pattern(scenario, patterns[random.draw_index(patterns.size())], random);
+    add_fault_pattern(scenario, patterns[random.draw_index(std::min(patterns.size(), pattern_count_max))], random);
     if (!scenario.establishment_delay_max) add_random_faults(scenario, random.draw_between(0, 2), random);
   } else {
     scenario.pattern = "random";

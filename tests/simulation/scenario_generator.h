@@ -7,7 +7,8 @@ namespace seawall::simulation {
 
 /// Returns the scenario of `seed`: a random site with random faults or one of the compound fault patterns.
 /// If `pattern` is not empty, the site has 3 voters and 4 filters, and that pattern is its only fault.
-Scenario generate_scenario(uint64_t seed, const std::string& pattern = {});
+/// Otherwise the pattern is one of the first `pattern_count_max`, so that a seed's scenario survives added patterns.
+Scenario generate_scenario(uint64_t seed, const std::string& pattern = {}, size_t pattern_count_max = SIZE_MAX);
 
 /// Returns a site with exact clocks, no fault and no session. Voters come first, then filters, then other trackers.
 Scenario make_site(uint64_t seed, size_t voter_count, size_t filter_count, size_t non_voter_count = 0);

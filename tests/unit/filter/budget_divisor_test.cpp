@@ -1,5 +1,6 @@
 #include "filter/budget_divisor.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -86,6 +87,15 @@ TEST(BudgetDivisor, KeepsTheBudgetWhenRoutersBeginToUseDegradedFilters) {
       return {millisecond >= 0, filter_count};
     });
   }
+}
+
+// A known issue of the README. Release 0.1.0 kept this bound.
+TEST(BudgetDivisor, FiltersThatComeIntoUseAddNoBurst) {
+  const Outcome outcome = run_site(16, [](int index, int millisecond) -> FilterInput {
+    if (index == 0 && millisecond < 0) return {millisecond >= -10, 1};
+    return {millisecond >= 0, 16};
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(outcome.burst_max, kRate), "burst_max");
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // Every voter has restarted, so only filters hold the newest sessions or rules.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/replication/test_cluster.h"
@@ -95,6 +96,48 @@ TEST_F(LastHolderTest, FilterCatchesUpOrWithdrawsWhenTheOnlyHolderResumes) {
   };
   ASSERT_TRUE(cluster.run_until(has_stopped_dropping));
   EXPECT_LE(cluster.now, deadline);
+}
+
+/// Resumes the only holder of a session, and returns the time until kFilter has that session or withdraws.
+/// TestCluster has no handshakes, so the holder's links stay cut for the time that real nodes needed per peer: 434 ms
+/// for 18 in journal/bugs/resumed-only-holder.md. Faster handshakes must therefore lower kLinkSetupDuration.
+Duration measure_drop_duration(size_t filter_count) {
+  constexpr Duration kLinkSetupDuration = 24ms;
+  TestCluster cluster(3, filter_count);
+  cluster.limits.timeouts.fill(60s);
+  cluster.start_all();
+  const auto holder_id = static_cast<NodeId>(cluster.nodes.size() - 1);
+  for (NodeId filter = kFilter; filter < holder_id; ++filter) {
+    for (const NodeId peer : {NodeId{0}, NodeId{1}, NodeId{2}, holder_id}) cluster.cut_link(filter, peer);
+  }
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
+  for (const NodeId voter : {0, 1, 2}) cluster.start_node(voter);
+  for (const auto& [id, node] : cluster.nodes) node->routing.ready_routers = 0;
+  cluster.cut_links.clear();
+  for (NodeId peer = 0; peer < holder_id; ++peer) cluster.cut_link(holder_id, peer);
+  TestNode& holder = cluster.get_node(holder_id);
+  holder.routing = kUnrouted;
+  const Instant bfd_failure_time = cluster.now;
+  auto paused = cluster.nodes.extract(holder_id);
+  cluster.run_for(3s);
+  cluster.nodes.insert(std::move(paused));
+
+  const Instant resume_time = cluster.now;
+  const TestNode& filter = cluster.get_node(kFilter);
+  EXPECT_TRUE(cluster.run_until([&] {
+    if (cluster.now >= resume_time + holder_id * kLinkSetupDuration) cluster.cut_links.clear();
+    if (holder.lease.is_accurate_after(bfd_failure_time, cluster.now)) holder.routing.usable_routers = 1;
+    return !filter.lease.is_serving || filter.table.get_counts().total == 1;
+  }));
+  return cluster.now - resume_time;
+}
+
+// A known issue of the README.
+TEST(ResumedHolder, FilterOfALargeSiteCatchesUpOrWithdrawsWithin250Milliseconds) {
+  EXPECT_LE(measure_drop_duration(3), 250ms);
+  const Duration drop_duration = measure_drop_duration(16);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(drop_duration, 250ms), "drop_duration");
 }
 
 }  // namespace

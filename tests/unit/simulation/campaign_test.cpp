@@ -26,6 +26,16 @@ void expect_no_violation(const Scenario& scenario, const std::string& fault) {
   EXPECT_FALSE(has_violation(Simulation(scenario).run_scenario().findings)) << description;
 }
 
+/// For a seed that was found while the simulator had between 24 and 48 fault patterns.
+void expect_no_violation_with_earlier_patterns(uint64_t seed) {
+  std::string previous_pattern;
+  for (size_t pattern_count = 24; pattern_count <= 48; ++pattern_count) {
+    const Scenario scenario = generate_scenario(seed, {}, pattern_count);
+    if (std::exchange(previous_pattern, scenario.pattern) == scenario.pattern) continue;
+    EXPECT_FALSE(has_violation(Simulation(scenario).run_scenario().findings)) << format_scenario(scenario);
+  }
+}
+
 TEST(Campaign, ThousandSeedsHaveNoViolation) {
   const CampaignResult result = run_campaign(
       {.first_seed = 1, .seed_count = 1000, .thread_count = std::max(1U, std::thread::hardware_concurrency())});
@@ -50,12 +60,14 @@ TEST(Campaign, PushOnAFastPrimaryOutlastsTheRuleSwapGrace) {
 TEST(Campaign, RefreshIsNoDuplicateOfAnEarlierTick) {
   const CampaignResult result = run_campaign({.first_seed = 306'059, .seed_count = 1, .thread_count = 1});
   EXPECT_EQ(result.violating_run_count, 0) << format_campaign(result);
+  expect_no_violation_with_earlier_patterns(306'059);
 }
 
 // Two drains are cancelled during a partition, while the only ready filter has no router.
 TEST(Campaign, FilterThatHasLeftHoldsExpiryWhenRoutersMayUseIt) {
   const CampaignResult result = run_campaign({.first_seed = 303'562, .seed_count = 1, .thread_count = 1});
   EXPECT_EQ(result.violating_run_count, 0) << format_campaign(result);
+  expect_no_violation_with_earlier_patterns(303'562);
 }
 
 TEST(Campaign, LoadingFilterStaysOutWhileAnotherMayBeServing) {
