@@ -11,4 +11,5 @@
 **Not fixed.** No fix was attempted. Naming the log's version instead would bring back manual-1. By the code, a push at a node of
 release 0.1.0 repairs the site, and so does one after the trackers' upgrade; neither was run.
 
-**Test:** None. It needs a primary of release 0.1.0.
+**Test:** `FirstPush.ReplacesALostSetUnderAReleasedPrimary`, expected to fail. Voters of wire version 1 imitate that release's comparison.
+The same push succeeds once they are upgraded.

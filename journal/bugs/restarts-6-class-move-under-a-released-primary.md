@@ -18,7 +18,8 @@ session above was gone after 10 s, and one with a timeout of 90 s moved to the 4
 0.3 to 0.5 of the old timeout, during which no node reports a packet, so no voter can tell an idle session from a sparse one. The sparse one
 would expire before its service's timeout.
 
-**Test:** `tests/unit/node/timeout_class_updater_test.cpp`. None shows the limit, because the test suite has no program of release 0.1.0.
+**Test:** `tests/unit/node/timeout_class_updater_test.cpp`. Its `ExpiresAnIdleSessionThatAwaitsALongerClass` shows the limit, and is expected to fail.
+The test suite has no program of release 0.1.0, so a node of wire version 1 imitates that primary's decision.
 To reproduce the symptom, start a site of that release with
 `timeouts = {short = "4s", custom1 = "5s"}` and the services `tcp/1@custom1` and `tcp/2@custom1`. Restart one backup voter with the current
 build, import a session for each service, run `rules add-server ADDRESS tcp/1@custom1 tcp/2@short --replace`, and repeat `sessions list`.

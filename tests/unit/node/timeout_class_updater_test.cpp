@@ -41,6 +41,7 @@ class TimeoutClassUpdaterTest : public testing::Test, public AdminApi, public Wo
     cluster_.get_node(cluster_.get_primary()).has_wire_version_1 = is_outdated;
     cluster_.run_for(100ms);
   }
+  void use_released_decisions() { cluster_.get_node(cluster_.get_primary()).has_released_decisions = true; }
   void activate_service_class(std::string_view class_name) {
     activate_without_update(class_name);
     updater_->update_sessions();
@@ -79,6 +80,13 @@ class TimeoutClassUpdaterTest : public testing::Test, public AdminApi, public Wo
       if (condition()) return true;
     }
     return false;
+  }
+  /// Returns true if the idle session expires within P5's bound. Every class of the replicas has the same timeout.
+  bool wait_for_expiry() {
+    const Instant deadline = cluster_.now + 2 * cluster_.limits.timeouts[0] + 2s;
+    const auto has_expired = [this] { return !get_table().find(key_).has_value(); };
+    update_until([&] { return has_expired() || cluster_.now >= deadline; });
+    return has_expired();
   }
 
   replication::ClassMoveProgress progress;
@@ -132,6 +140,16 @@ TEST_F(TimeoutClassUpdaterTest, DefersAMoveToAShorterClassUntilThePrimaryIsUpgra
 TEST_F(TimeoutClassUpdaterTest, RefreshesASessionThatAwaitsALongerClass) {
   activate_service_class("long");
   EXPECT_EQ(count_submissions(), 1);
+}
+
+// A known issue of the README: each scan refreshes the session, because its class never changes.
+TEST_F(TimeoutClassUpdaterTest, ExpiresAnIdleSessionThatAwaitsALongerClass) {
+  use_released_decisions();
+  activate_service_class("long");
+  const bool has_expired = wait_for_expiry();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_expired), "has_expired");
+  EXPECT_EQ(get_session_class(), TimeoutClass::kTcp);
+  EXPECT_GT(count_submissions(), 1);
 }
 
 // A known issue of the README: a change of a timeout starts no scan.

@@ -54,6 +54,8 @@ class TestNode final : public Environment {
   [[nodiscard]] std::vector<SharedBytes> get_image() const { return images_.at(committed_image_); }
 
  private:
+  void receive_message(NodeId source, Channel channel, SharedBytes message, Instant now);
+
   TestCluster& cluster_;
   NodeId id_;
   std::deque<std::function<void(Instant)>> inputs_;
@@ -73,6 +75,9 @@ class TestNode final : public Environment {
   Routing routing = kRouted;
   bool can_load_rules = true;
   bool has_wire_version_1 = false;
+  /// As the primary, it decides as release 0.1.0 did: the adoption of a stored session only refreshes it, and an
+  /// expected version of 0 is compared like any other.
+  bool has_released_decisions = false;
   Duration rule_store_delay{};
   /// Bulk messages from this node are delivered no earlier than this, as if its bulk thread were descheduled.
   Instant bulk_resume_time;
