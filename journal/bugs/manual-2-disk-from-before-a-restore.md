@@ -25,8 +25,8 @@ such as by a new cluster id. Until then, the manual says to remove that node's `
 real disks: it [erased an inventory](epochs-1-expired-block-erases-the-inventory.md) and
 [discarded every image](epochs-2-empty-table-outranks-the-images.md). Those losses are worse, so both rules were undone.
 
-Its third part stays. A node compares each entry of its history with the change log, serves no entry whose number was reused, and
-skips abandoned entries in a rollback without a version. See [epochs-3](epochs-3-reused-initial-version.md).
+Its third part, by which a node served no entry of its history under a reused number, was undone too. See
+[epochs-3](epochs-3-reused-initial-version.md).
 
 **Test:** `RestoreTest.DiskFromBeforeARestoreUndoesNoEdit`, its variant with a power cycle, and
 `test_a_disk_from_before_a_restore_undoes_no_change`. They are expected to fail.

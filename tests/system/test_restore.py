@@ -98,7 +98,7 @@ def test_a_disk_from_before_a_restore_undoes_no_change(
 
 @pytest.mark.parametrize("edit_count", [0, 1])
 def test_an_old_disk_serves_no_other_content_under_a_reused_version(
-    site: LocalCluster, nodes: NodeProcesses, edit_count: int
+    site: LocalCluster, nodes: NodeProcesses, edit_count: int, request: pytest.FixtureRequest
 ) -> None:
     """Version 3 of the restored cluster is its initial set, or with `edit_count` an edit of that set."""
     change_rules(site, "add-server", "198.51.100.10", "udp/1")
@@ -114,9 +114,49 @@ def test_an_old_disk_serves_no_other_content_under_a_reused_version(
     nodes.start_nodes(TRACKERS[:1])
     wait_for_rule_version(site, 4)
 
+    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="a restore reuses the versions"))
     assert site.send_admin_request(TRACKERS[0], "GET", "/v1/rules?version=3")[0] == 404
     assert site.run_json("rules", "rollback", "--confirm")["restored_version"] == 3
     assert get_server_addresses(site) == expected_servers
+
+
+def test_a_rollback_restores_the_edits_that_an_old_disk_replaced(site: LocalCluster, nodes: NodeProcesses) -> None:
+    site.stop()
+    site.start()  # Raises the epoch.
+    for host in range(10, 14):
+        change_rules(site, "add-server", f"198.51.100.{host}", "udp/1")  # Versions 2 to 5.
+    site.stop()
+    wait_for_next_seconds()
+    nodes.recover_from_empty_disks(TRACKERS[:2] + FILTERS)
+    site.run("rules", "add-server", NEW_SERVER, "udp/1")  # Version 2 again.
+    nodes.start_nodes(TRACKERS[2:])
+    wait_for_rule_version(site, 5)
+
+    assert NEW_SERVER in site.run("rules", "show", 2).stdout
+    site.run("rules", "rollback", 2, "--servers", "replace", "--confirm")
+    assert get_server_addresses(site) == [NEW_SERVER]
+
+
+def test_every_node_serves_a_version_that_two_primaries_made_at_different_times(
+    site: LocalCluster, nodes: NodeProcesses
+) -> None:
+    """A failover during a push leaves such copies only in a race, so the test repeats the push after a restore."""
+    path = write_rules(site, 2, [PUSHED_SERVER])
+    site.run("rules", "push", path, "--confirm")
+    wait_for_rule_version(site, 2)
+    site.stop()
+    wait_for_next_seconds()
+    nodes.recover_from_empty_disks(TRACKERS[1:] + FILTERS)
+    site.run("rules", "push", path, "--confirm")
+    nodes.start_nodes(TRACKERS[:1])
+    wait_for_rule_version(site, 2)
+    site.run("rules", "push", write_rules(site, 3, [PUSHED_SERVER, NEW_SERVER]), "--confirm")
+    wait_for_rule_version(site, 3)
+
+    replies = [site.send_admin_request(name, "GET", "/v1/rules?version=2") for name in TRACKERS + FILTERS]
+    assert [(status, PUSHED_SERVER in body) for status, body in replies] == [(200, True)] * len(replies)
+    assert site.run_json("rules", "rollback", "--confirm")["restored_version"] == 2
+    assert get_server_addresses(site) == [PUSHED_SERVER]
 
 
 def test_the_expiry_of_a_restored_block_erases_no_inventory(site: LocalCluster, nodes: NodeProcesses) -> None:

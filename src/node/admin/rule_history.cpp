@@ -6,7 +6,6 @@
 
 #include "io/http/admin_client.h"
 #include "io/http/cluster_status.h"
-#include "node/replica/rule_batch_editor.h"
 #include "rules/codec.h"
 #include "rules/push_merge.h"
 #include "storage/rule_store.h"
@@ -34,35 +33,13 @@ bool are_versions_skipped(AdminApi& api, uint64_t lower_version, uint64_t upper_
   return list_omitted_nodes(statuses).empty();
 }
 
-/// Returns the record of `log` that must have made `entry`, if the set of `log` descends from it. A set has the time of
-/// its last change, also after it was renumbered.
-const rules::ChangeRecord* find_last_record(const rules::ChangeLog& log, const replication::RuleSet& entry) {
-  const auto next = std::ranges::upper_bound(log.records, entry.id.version, {}, &rules::ChangeRecord::version);
-  return next == log.records.begin() ? nullptr : &next[-1];
-}
-
-/// Returns whether `entry` is known to be no predecessor of the set of `log`.
-bool is_abandoned(const rules::ChangeLog& log, const replication::RuleSet& entry) {
-  const rules::ChangeRecord* record = find_last_record(log, entry);
-  return is_version_reused(log, entry) ||
-         (record != nullptr && entry.id.version > log.complete_after_version && record->time != entry.push_time);
-}
-
 }  // namespace
-
-bool is_version_reused(const rules::ChangeLog& log, const replication::RuleSet& entry) {
-  const rules::ChangeRecord* record = find_last_record(log, entry);
-  if (record == nullptr || record->version != entry.id.version) return false;
-  if (!record->summary.empty()) return record->time != entry.push_time;
-  // The record with which the log began has no time. Its request_id is INT64_MAX unless it names an initial set.
-  return record->request_id != INT64_MAX && record->request_id != derive_initial_record_id(entry.id);
-}
 
 uint64_t find_previous_policy(AdminApi& api, const rules::ChangeLog& log, rules::ServerChoice server_choice) {
   const uint64_t version_min = log.find_rollback_version_min(server_choice == rules::ServerChoice::kReplace);
   for (const replication::RuleSet& entry : api.get_rule_store().list_history()) {
     const uint64_t version = entry.id.version;
-    if (version >= log.policy_version || is_abandoned(log, entry)) continue;
+    if (version >= log.policy_version) continue;
     if (version >= version_min ||
         (!log.has_policy_record() && are_versions_skipped(api, version, log.policy_version))) {
       return version;

@@ -9,10 +9,6 @@
 
 namespace seawall {
 
-/// Returns whether `log` records another change under the number of the history's `entry`. A disk from before a restore
-/// can have such entries.
-bool is_version_reused(const rules::ChangeLog& log, const replication::RuleSet& entry);
-
 /// Returns the newest version of this node's history that undoes exactly the last push or rollback of `log`. Throws
 /// HttpError 404 if there is none.
 uint64_t find_previous_policy(AdminApi& api, const rules::ChangeLog& log, rules::ServerChoice server_choice);

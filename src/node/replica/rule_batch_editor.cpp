@@ -31,15 +31,8 @@ std::vector<RequestResult> apply_edits(const RuleEditBatch& batch, int64_t now, 
 
 rules::RuleEditor open_rule_editor(const replication::RuleSet& rule_set) {
   rules::RuleEditor editor(rules::decode(*rule_set.content), rule_set.get_change_log());
-  if (!rule_set.is_initial()) return editor;
-  if (!rule_set.change_log) editor.record_initial_file();
-  // A disk from before a restore may have other content under this version; see is_version_reused().
-  rules::ChangeLog log = editor.get_log();
-  for (rules::ChangeRecord& record : log.records) {
-    if (record.summary.empty() && record.version == rule_set.id.version)
-      record.request_id = derive_initial_record_id(rule_set.id);
-  }
-  return {editor.get_spec(), rules::encode_change_log(log, editor.get_spec())};
+  if (rule_set.is_initial() && !rule_set.change_log) editor.record_initial_file();
+  return editor;
 }
 
 replication::RuleSet encode_edited_rules(const rules::RuleEditor& editor) {

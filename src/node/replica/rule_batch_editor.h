@@ -7,8 +7,6 @@
 
 namespace seawall {
 
-/// Returns the `request_id` of the change log's record of the initial set `id`. Like every request id, it has 63 bits.
-inline uint64_t derive_initial_record_id(const replication::RuleSetId& id) { return id.content_hash >> 1; }
 /// Returns an editor for `rule_set`, or throws an Error if it cannot be decoded.
 rules::RuleEditor open_rule_editor(const replication::RuleSet& rule_set);
 /// Returns the editor's set as it travels, with the author and time of its last change.
