@@ -4,7 +4,8 @@
 such fragments even without a flood.
 
 **Symptom:** Beside 25 unrelated fragments per second, each new client whose fragments arrive in reverse order needs one retransmission. So does
-one whose later fragments reach [another filter](fragments-1-later-fragments-at-another-filter.md). None fails to join.
+one whose later fragments reach [another filter](fragments-1-later-fragments-at-another-filter.md). Their incomplete datagrams can also
+[fill the reassembly memory](reassembly-1-joins-fill-the-memory.md).
 
 **Cause:** The flood takes the tokens of `UnrelatedFragmentLimiter`.
 

@@ -239,6 +239,22 @@ TEST(KnownFragmentIssues, ReorderedFirstDatagramPassesUnderAFlood) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(forwarded_count, 3), "forwarded_count");
 }
 
+TEST(KnownFragmentIssues, ReorderedJoinsUnderAFloodCannotFillTheReassemblyMemory) {
+  TestFilter test;
+  test.send_traffic(25, 30s, make_unrelated_fragment);
+  int incomplete_count = 0;
+  for (uint32_t number = 0; number < 1500; ++number, test.context.now += 40ms) {  // IPv6 keeps fragments for 60 s.
+    incomplete_count += test.is_forwarded(make_unrelated_fragment(1000 + number)) ? 1 : 0;
+    const PacketSpec join = make_udp(make_spoofed_address(100'000 + number), 5000);
+    int forwarded_count = 0;
+    for (const uint16_t offset : {2960, 1480, 0}) {
+      forwarded_count += test.is_forwarded(make_fragment(join, 1, offset)) ? 1 : 0;
+    }
+    incomplete_count += forwarded_count % 3 != 0 ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(incomplete_count, kReassemblyCapacity), "incomplete_count");
+}
+
 TEST(KnownFragmentIssues, AmplificationAtSeveralFiltersCannotFillTheReassemblyMemory) {
   SplitFilters filters;
   int incomplete_count = 0;
