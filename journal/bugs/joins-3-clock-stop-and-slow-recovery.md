@@ -1,4 +1,4 @@
-# joins-3: a revival after a clock stop, and a late expiry after a slow recovery (the second is open)
+# joins-3: one cause of revivals after a clock stop (fixed), and a late expiry after a slow recovery (open)
 
 **Found by:** the simulator.
 

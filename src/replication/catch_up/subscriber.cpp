@@ -38,8 +38,13 @@ void Subscriber::handle_batch(NodeId source, const Batch& batch, ByteView messag
 /// resubmitted.
 void Subscriber::keep_sessions(const Batch& batch) {
   std::vector<SessionEntry> entries;
-  decode_entries(batch.entries, store_.get_state().clock.tick, entries);
-  for (const SessionEntry& entry : entries) table_.mark_dirty(entry);
+  const ExpiryClock& clock = store_.get_state().clock;
+  decode_entries(batch.entries, clock.tick, entries);
+  // A stalled link can deliver a batch that the snapshot includes. Resubmitting its expired entries would revive them.
+  const bool is_in_snapshot = store_.has_applied(batch.version);
+  for (const SessionEntry& entry : entries) {
+    if (!is_in_snapshot || !clock.is_expired(entry.value)) table_.mark_dirty(entry);
+  }
 }
 
 void Subscriber::handle_prepare(NodeId source, const Prepare& prepare) {

@@ -81,6 +81,11 @@ TEST(Campaign, InsertFromBeforeAClockStopRevivesNoSession) {
   expect_no_violation(generate_scenario(101'764), "pause-with-clock {0} start=4065 duration=11425");
 }
 
+// A stalled link delivers old batches to voter 0 after its snapshot has started.
+TEST(Campaign, BatchFromBeforeASnapshotRevivesNoSession) {
+  expect_no_violation(generate_scenario(302'149), "stall-links {0} start=1073 duration=5034");
+}
+
 TEST(Campaign, SeedsReplayMessageForMessage) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     const std::string trace = record_trace(seed);
