@@ -11,4 +11,5 @@
 **Cost:** If the trackers' clocks differ by more than the time between two such changes, the list can have an extra period. Two periods within 2 s are
 still merged if no tracker that answers saw both.
 
-**Test:** `HistoryMerge.KeepsTwoPeriodsOfACauseThatOneTrackerRecorded`.
+**Tests:** `HistoryMerge.KeepsTwoPeriodsOfACauseThatOneTrackerRecorded`. `HistoryMerge.ListsEachOfTwoPeriodsWithinTheAllowedClockSkewOnce` shows the cost as an
+expected failure.

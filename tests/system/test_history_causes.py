@@ -54,6 +54,22 @@ def test_block_that_ended_while_a_tracker_was_down_does_not_apply_afterwards(
     assert [cause["end"] is not None for cause in get_causes(cluster, "block")] == [True]
 
 
+def test_mode_that_ended_while_a_tracker_was_down_does_not_apply_after_a_later_edit(cluster: LocalCluster) -> None:
+    mirror_flows(cluster, [(CLIENT, 1000)], [b"first", b"second"])
+    time.sleep(1)  # Otherwise the time of the next rule set, rounded down to seconds, can precede the trackers' start.
+    cluster.run("rules", "mode", "198.51.100.7", "observe")
+    path = f"/v1/sessions/history?client={CLIENT}"
+    wait_until(lambda: "mode observe" in str(cluster.send_admin_request("tracker-3", "GET", path)[1]))
+    with stop_tracker(cluster):
+        cluster.run("rules", "mode", "198.51.100.7", "default")
+        wait_until(lambda: all(cause["end"] for cause in get_causes(cluster, "mode")))
+        time.sleep(3.1)  # Exceeds the allowed clock skew of 2 s, plus the rounding of a rule set's time to seconds.
+        cluster.run("rules", "add-server", "198.51.100.200", "udp/1")
+        since = datetime.now().astimezone().isoformat()
+    assert get_causes(cluster, "mode", "--since", since) == []
+    assert [cause["end"] is not None for cause in get_causes(cluster, "mode")] == [True]
+
+
 def test_block_applies_after_the_history_has_deleted_its_start(create_cluster: Callable[..., LocalCluster]) -> None:
     cluster = create_cluster("--filters", 2)
     path = cluster.directory / "cluster.toml"

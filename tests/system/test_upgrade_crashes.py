@@ -5,6 +5,7 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
 from local_cluster import SEAWALL, LocalCluster, wait_until
 from probe_network import ACK, Network, build_tcp_packet
 from test_drain_faults import get_filter_status
@@ -112,6 +113,14 @@ def test_restart_without_a_new_build_succeeds_after_an_unfinished_upgrade(
     builds = get_field(cluster, "build")
     cluster.run("upgrade", "--restart-command", make_restart_command(cluster), *NO_SETTLING)
     assert get_field(cluster, "build") == builds
+
+
+def test_retry_with_an_edited_restart_command_fails_if_a_node_keeps_its_build(
+    cluster: LocalCluster, tmp_path: Path, request: pytest.FixtureRequest
+) -> None:
+    command = run_incomplete_upgrade(cluster, tmp_path)
+    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="it counts as a plain restart"))
+    cluster.run("upgrade", "--restart-command", f"true; {command}", *NO_SETTLING, expected_exit_code=1)
 
 
 def test_one_resume_repeats_every_node_that_kept_its_build(cluster: LocalCluster, tmp_path: Path) -> None:

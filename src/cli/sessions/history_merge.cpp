@@ -199,6 +199,18 @@ bool is_same_cause(const json& left, const json& right) {
 
 int64_t get_cause_end(const json& cause) { return cause["end"].is_null() ? INT64_MAX : cause["end"].get<int64_t>(); }
 
+/// Returns whether a reply of `tracker` in `replies` has a period of `cause` that contains this one.
+bool contains_cause(std::span<const json> replies, const json& tracker, const json& cause) {
+  const auto contains_period = [&](const json& other) {
+    return other["start"] <= cause["start"] && get_cause_end(cause) <= get_cause_end(other) &&
+           is_same_cause(cause, other);
+  };
+  return std::ranges::any_of(replies, [&](const json& reply) {
+    return reply["tracker"] == tracker && reply.contains("causes") &&
+           std::ranges::any_of(reply["causes"], contains_period);
+  });
+}
+
 struct MergedCause {
   json cause;
   /// The end that each tracker recorded, by its name.
@@ -215,9 +227,13 @@ struct MergedCause {
 /// A tracker that was down learns of a start or an end late, so of overlapping periods the earliest times hold.
 json merge_causes(std::span<const json> replies) {
   std::multimap<int64_t, std::pair<json, std::string>> causes_by_start;
-  for (const json& reply : replies) {
-    for (const json& cause : reply.value("causes", json::array()))
+  for (size_t index = 0; index < replies.size(); ++index) {
+    const json& reply = replies[index];
+    for (const json& cause : reply.value("causes", json::array())) {
+      // With `since` or `until`, a tracker reports only the part of a period that the matching rule sets cover.
+      if (contains_cause(replies.subspan(index + 1), reply["tracker"], cause)) continue;
       causes_by_start.emplace(cause["start"].get<int64_t>(), std::pair(cause, reply["tracker"].get<std::string>()));
+    }
   }
   std::vector<MergedCause> merged;
   for (const auto& [start, entry] : causes_by_start) {

@@ -1,5 +1,6 @@
 #include "cli/sessions/history_merge.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
@@ -118,6 +119,25 @@ TEST(HistoryMerge, KeepsTwoPeriodsOfACauseThatOneTrackerRecorded) {
 TEST(HistoryMerge, ListsACauseOnceDespiteClockSkewAndASecondQuery) {
   EXPECT_EQ(merge_cause_periods(R"([["a", [[0, 0]]], ["b", [[900, 900]]], ["a", [[0, 0]]], ["b", [[900, 900]]]])"),
             json::parse("[[0, 0]]"));
+}
+
+TEST(HistoryMerge, IgnoresAPartialPeriodOnlyIfALaterReplyOfItsTrackerContainsIt) {
+  EXPECT_EQ(merge_cause_periods(R"([["a", []], ["b", [[7000, 12000]]], ["a", [[0, 2600]]], ["b", [[0, 12000]]]])"),
+            json::parse("[[0, 2600]]"));
+  EXPECT_EQ(merge_cause_periods(R"([["a", [[0, 5000]]], ["a", [[0, null]]]])"), json::parse("[[0, null]]"));
+  // A reply explains only its latest sessions, so the second one can lack a period of the first.
+  EXPECT_EQ(merge_cause_periods(R"([["a", [[0, 5000]]], ["a", [[9000, null]]]])"),
+            json::parse("[[0, 5000], [9000, null]]"));
+}
+
+// Expected failure: the merge cannot distinguish clock skew from a second period.
+TEST(HistoryMerge, ListsEachOfTwoPeriodsWithinTheAllowedClockSkewOnce) {
+  const json expected = json::parse("[[0, 600], [1200, null]]");
+  for (const char* replies : {R"([["a", [[0, 600]]], ["b", [[1200, null]]]])",
+                              R"([["a", [[0, 600], [1200, null]]], ["b", [[1500, 2100], [2700, null]]]])"}) {
+    const json periods = merge_cause_periods(replies);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(periods, expected), "periods");
+  }
 }
 
 TEST(HistoryMerge, ReportsOnlyTheGapsOfAllTrackers) {
