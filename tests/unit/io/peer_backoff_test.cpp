@@ -31,6 +31,7 @@ TEST(PeerBackoff, LinkToAResumedPeerReturnsWithin250Milliseconds) {
     std::set<std::chrono::milliseconds> delays;
     for (int count = 0; count < 100; ++count) delays.insert(backoff.draw_retry_delay());
     EXPECT_GT(delays.size(), 10);
+    EXPECT_GE(*delays.begin(), 25ms);
     EXPECT_LE(*delays.rbegin(), PeerBackoff::kRetryDelayMin);
   }
 }
