@@ -118,4 +118,16 @@ inline void SummaryRouter::append_summary(const FlowSummary& summary, Outbox& ou
   outbox.size = size + encode_summary(summary, buffer + size);
 }
 
+void SummaryRouter::remove_unsent_summaries(const std::function<bool(const FlowSummary&)>& is_outdated) {
+  for (Outbox& outbox : get_outboxes()) {
+    const Bytes encoded(outbox.buffer.data(), outbox.buffer.data() + std::exchange(outbox.size, 0));
+    for (size_t offset = 0; offset < encoded.size(); offset += kBlockSize) {
+      ByteView block = ByteView(encoded).subspan(offset, std::min(kBlockSize, encoded.size() - offset));
+      for (FlowSummary summary; decode_summary(block, summary);) {
+        if (!is_outdated(summary)) append_summary(summary, outbox);
+      }
+    }
+  }
+}
+
 }  // namespace seawall::tracker

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <bitset>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -49,6 +50,9 @@ class SummaryRouter {
   /// `shortest_timeout` are left out too, because they could revive a session that has since expired.
   size_t resend_summaries(const SessionTable& table, Instant now, Duration shortest_timeout,
                           std::vector<FlowSummary>& owned);
+
+  /// Removes the summaries for which `is_outdated` returns true from the outboxes.
+  void remove_unsent_summaries(const std::function<bool(const FlowSummary&)>& is_outdated);
 
   std::span<Outbox> get_outboxes() { return std::span(outboxes_).subspan(1); }
 

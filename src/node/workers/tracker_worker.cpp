@@ -35,6 +35,16 @@ bool is_mirror_source(const ClusterConfig& cluster, const Endpoint& source) {
 
 Duration get_shortest_timeout(const BatchView& view) { return std::ranges::min(view.rules->get_spec().timeouts); }
 
+/// Returns a predicate for summaries and confirmations: whether their flow's idle timeout is at most `age`.
+auto make_expiry_predicate(const rules::RuleSet& rules, Duration age) {
+  return [&rules, age](const auto& flow) {
+    const auto* policy = rules.find_server(flow.key.server).policy;
+    if (policy == nullptr) return true;
+    const rules::CompiledService& service = policy->find_service(flow.key.transport, flow.key.server_port);
+    return age >= rules.get_spec().timeouts.at(static_cast<size_t>(service.timeout_class));
+  };
+}
+
 }  // namespace
 
 TrackerWorker::TrackerWorker(const TrackerWorkerOptions& options, TrackerHintQueues& hint_queues,
@@ -78,7 +88,7 @@ void TrackerWorker::run_until_stopped(WorkerHandle& handle) {
     handle.report_backlog_age(backlog_age);
     is_mirror_outdated_ &= (!mirrored.empty() || !follows_stall) && view.now < late_until_;
     are_summaries_outdated_ &= !summaries.empty() && view.now < late_until_;
-    discard_outdated_output(read_clock() - view.now, view);
+    discard_outdated_output(view.now, read_clock(), view);
     shedder_.update_allowance(backlog_age, view.now, table_.get_clock().tick);
     if (counters_[Counter::kSummariesShed] != previous_shed_count)
       pressure_end_.store(view.now + 1s, std::memory_order_relaxed);
@@ -108,7 +118,7 @@ void TrackerWorker::sample_summary_rate(Instant now) {
 
 void TrackerWorker::follow_view(const BatchView& view) {
   if (view.now - previous_batch_time_ > kStallDurationMin) late_until_ = view.now + kStallRecoveryDuration;
-  discard_outdated_output(view.now - previous_batch_time_, view);
+  discard_outdated_output(previous_batch_time_, view.now, view);
   previous_batch_time_ = view.now;
   if (cluster_generation_ == view.cluster_generation && usable_trackers_ == view.usable_trackers) return;
   cluster_generation_ = view.cluster_generation;
@@ -116,14 +126,16 @@ void TrackerWorker::follow_view(const BatchView& view) {
   router_.set_trackers(*view.cluster, usable_trackers_, view.now);
 }
 
-void TrackerWorker::discard_outdated_output(Duration stall_duration, const BatchView& view) {
+void TrackerWorker::discard_outdated_output(Instant stall_start, Instant now, const BatchView& view) {
+  const Duration stall_duration = now - stall_start;
   if (stall_duration <= kStallDurationMin || view.rules == nullptr || stall_duration < get_shortest_timeout(view))
     return;
+  if (!is_mirror_outdated_ && !are_summaries_outdated_) stall_start_ = stall_start;
   is_mirror_outdated_ = are_summaries_outdated_ = true;
-  for (SummaryRouter::Outbox& outbox : router_.get_outboxes()) outbox.size = 0;
-  counters_[Counter::kConfirmationsDropped] += confirmations_.size() + backlogs_[0].size() + backlogs_[1].size();
-  confirmations_.clear();
-  for (auto& backlog : backlogs_) backlog.clear();
+  const auto may_have_expired = make_expiry_predicate(*view.rules, now - stall_start_);
+  router_.remove_unsent_summaries(may_have_expired);
+  counters_[Counter::kConfirmationsDropped] += std::erase_if(confirmations_, may_have_expired);
+  for (auto& backlog : backlogs_) counters_[Counter::kConfirmationsDropped] += std::erase_if(backlog, may_have_expired);
 }
 
 void TrackerWorker::process_mirror(std::span<const Datagram> datagrams, const BatchView& view, WorkerHandle& handle) {
@@ -152,13 +164,22 @@ void TrackerWorker::process_payloads(std::span<const ByteView> payloads, const B
       intake_.process_datagrams(payloads, view.rules, view.observer_mode, shedder_.is_active() ? &shedder_ : nullptr);
   const auto restored =
       shedder_.is_active() ? shedder_.finish_batch(summaries) : std::span<const tracker::FlowSummary>();
-  if (is_mirror_outdated_) return;
-  if (!intake_.get_requests().empty()) queue_expected_replies(view.now);
-  if (!restored.empty()) router_.route_summaries(restored, view.now, owned_summaries_);
+  if (!is_mirror_outdated_ && !intake_.get_requests().empty()) queue_expected_replies(view.now);
+  if (!restored.empty()) route_summaries(restored, view);
   if (summaries.empty()) return;
   if (!flush_deadline_) flush_deadline_ = view.now + (is_busy_ ? kBusyFlushDelay : kFlushDelay);
-  router_.route_summaries(summaries, view.now, owned_summaries_);
+  route_summaries(summaries, view);
   if (owned_summaries_.size() >= kOwnedCountMin) confirm_flows(view, false);
+}
+
+void TrackerWorker::route_summaries(std::span<const tracker::FlowSummary> summaries, const BatchView& view) {
+  std::vector<tracker::FlowSummary> unexpired;
+  if (is_mirror_outdated_ && view.rules != nullptr) {
+    unexpired.assign(summaries.begin(), summaries.end());
+    std::erase_if(unexpired, make_expiry_predicate(*view.rules, view.now - stall_start_));
+    summaries = unexpired;
+  }
+  router_.route_summaries(summaries, view.now, owned_summaries_);
 }
 
 void TrackerWorker::queue_expected_replies(Instant now) {
@@ -177,10 +198,6 @@ void TrackerWorker::process_summaries(std::span<const Datagram> datagrams, const
     if (view.rules == nullptr) return;
     datagrams = {};
   }
-  if (are_summaries_outdated_) {
-    counters_[Counter::kSummaryDatagramsReplayed] += datagrams.size();
-    datagrams = {};
-  }
   for (const Datagram& datagram : datagrams) {
     const size_t old_count = owned_summaries_.size();
     const auto result = cipher_.open_datagram(datagram.payload, tick, owned_summaries_);
@@ -188,6 +205,12 @@ void TrackerWorker::process_summaries(std::span<const Datagram> datagrams, const
     counters_[Counter::kSummaryDatagramsReplayed] += result == SummaryCipher::OpenResult::kReplayed ? 1 : 0;
     counters_[Counter::kSummariesReceived] += owned_summaries_.size() - old_count;
     if (shedder_.is_active()) shed_owned_summaries(old_count, *view.rules);
+    if (are_summaries_outdated_) {
+      const auto received = std::span(owned_summaries_).subspan(old_count);
+      const auto expired =
+          std::ranges::remove_if(received, make_expiry_predicate(*view.rules, view.now - stall_start_));
+      owned_summaries_.resize(owned_summaries_.size() - expired.size());
+    }
     // Treating the earlier summaries as late too only delays a proof that rests on their arrival time.
     const bool is_late = result == SummaryCipher::OpenResult::kLate;
     if (is_late || owned_summaries_.size() >= kOwnedCountMin) confirm_flows(view, is_late);

@@ -54,12 +54,13 @@ class TrackerWorker {
  private:
   void sample_summary_rate(Instant now);
   void follow_view(const BatchView& view);
-  /// Discards the unsent summaries and confirmations if `stall_duration` is at least the shortest idle timeout. Other
-  /// trackers may have established those flows, and their sessions may have expired.
-  void discard_outdated_output(Duration stall_duration, const BatchView& view);
+  /// Discards the unsent summaries and confirmations of the flows whose idle timeout has passed since `stall_start`.
+  /// Other trackers may have established those flows, and their sessions may have expired.
+  void discard_outdated_output(Instant stall_start, Instant now, const BatchView& view);
   void process_mirror(std::span<const Datagram> datagrams, const BatchView& view, WorkerHandle& handle);
   void process_payloads(std::span<const ByteView> payloads, const BatchView& view);
   void process_summaries(std::span<const Datagram> datagrams, const BatchView& view);
+  void route_summaries(std::span<const tracker::FlowSummary> summaries, const BatchView& view);
   void queue_expected_replies(Instant now);
   void shed_owned_summaries(size_t first_index, const rules::RuleSet& rules);
   void confirm_flows(const BatchView& view, bool is_late);
@@ -87,10 +88,12 @@ class TrackerWorker {
   std::bitset<kNodeCountMax> usable_trackers_;
   Instant previous_batch_time_;
   Instant late_until_;  ///< Before this, input may have waited in a socket during a stall.
-  /// The port has not been empty since a stall of at least the shortest idle timeout. Its input proves no flow until it
-  /// is, or until `late_until_`. Mirrored packets still count as hits.
+  /// The port has not been empty since a stall of at least the shortest idle timeout. Until it is, or until
+  /// `late_until_`, its input proves no flow whose idle timeout has passed since `stall_start_`. Mirrored packets still
+  /// count as hits.
   bool is_mirror_outdated_ = false;
   bool are_summaries_outdated_ = false;
+  Instant stall_start_;  ///< Of the first stall since neither port was outdated.
   std::optional<Instant> flush_deadline_;
   bool has_resent_summaries_ = false;  ///< In the outboxes.
   Instant rate_sample_time_;

@@ -87,8 +87,8 @@ class TrackerWorkerTest : public testing::Test, public WorkerHandle {
   }
 
   /// Queues `count` TCP handshakes on the mirror of worker 0.
-  void mirror_handshakes(uint32_t count) {
-    for (uint32_t index = 0; index < count; ++index) {
+  void mirror_handshakes(uint32_t count, uint32_t first_index = 0) {
+    for (uint32_t index = first_index; index < first_index + count; ++index) {
       for (const bool is_outbound : {true, false}) {
         PacketSpec spec = tracker::make_packet(
             {Address::from_ipv4(0x0a00'0000 + index), tracker::kServer, 1, 2, Transport::kTcp}, is_outbound);
@@ -97,6 +97,10 @@ class TrackerWorkerTest : public testing::Test, public WorkerHandle {
         network[cluster.nodes[0].packet_address].push_back(build_datagram(spec));
       }
     }
+  }
+  Duration get_tcp_timeout() const {
+    const auto& service = rules.find_server(tracker::kServer).policy->find_service(Transport::kTcp, 2);
+    return rules.get_spec().timeouts.at(static_cast<size_t>(service.timeout_class));
   }
   std::deque<Bytes>& get_summaries_of_worker_1() { return network[cluster.nodes[1].summary_address]; }
 
@@ -164,9 +168,9 @@ TEST_F(TrackerWorkerTest, ConfirmsTheHandshakesThatItSentToAFailedOwnerWithoutFu
 }
 
 /// A run of a worker begins at the real time, so every advance of `view.now` counts as its stall.
-TEST_F(TrackerWorkerTest, ConfirmsNoFlowFromPacketsThatWaitedForTheShortestTimeout) {
+TEST_F(TrackerWorkerTest, ConfirmsNoFlowFromPacketsThatWaitedForTheirTimeout) {
   mirror_handshakes(1000);
-  view.now += std::ranges::min(rules.get_spec().timeouts) + 5s;
+  view.now += get_tcp_timeout() + 5s;
   bool has_new_handshake = false;
   const Instant resume_time = view.now;
   run_until(0, 500ms, [&] {
@@ -176,15 +180,43 @@ TEST_F(TrackerWorkerTest, ConfirmsNoFlowFromPacketsThatWaitedForTheShortestTimeo
   EXPECT_EQ(submitted.size(), 1);
 }
 
-TEST_F(TrackerWorkerTest, ConfirmsNoFlowFromSummariesThatWaitedForTheShortestTimeout) {
+TEST_F(TrackerWorkerTest, ConfirmsNoFlowFromSummariesThatWaitedForTheirTimeout) {
   view.usable_trackers = 0b10;
   mirror_handshakes(10'000);
   run_until(0, 100ms, [] { return false; });
   ASSERT_GT(get_summaries_of_worker_1().size(), 64);
   submitted.clear();
-  view.now += std::ranges::min(rules.get_spec().timeouts) + 5s;
+  view.now += get_tcp_timeout() + 5s;
   ASSERT_TRUE(run_until(1, 1s, [&] { return get_summaries_of_worker_1().empty(); }));
   EXPECT_EQ(submitted.size(), 0);
+}
+
+TEST_F(TrackerWorkerTest, ConfirmsFlowsFromPacketsThatWaitedForTheTimeoutOfAnotherClass) {
+  mirror_handshakes(1000);
+  view.now += std::ranges::min(rules.get_spec().timeouts) + 5s;
+  EXPECT_TRUE(run_until(0, 500ms, [&] { return submitted.size() == 1000; }));
+}
+
+TEST_F(TrackerWorkerTest, KeepsUnsentSummariesAndConfirmationsOnlyWithinTheirTimeout) {
+  constexpr uint32_t kHandshakeCount = 1000;
+  view.usable_trackers = 0b11;
+  for (const Duration stall_duration : {Duration(std::ranges::min(rules.get_spec().timeouts)), get_tcp_timeout()}) {
+    const bool is_expired = stall_duration == get_tcp_timeout();
+    submitted.clear();
+    queue_capacity = 0;
+    run_until(0, 2 * tracker::SummaryRouter::kHandoverDuration, [] { return false; });
+    mirror_handshakes(kHandshakeCount, is_expired ? kHandshakeCount : 0);
+    run_until(0, stall_duration + 1s, [&] {
+      if (queue_capacity == 0 && network[cluster.nodes[0].packet_address].empty()) {
+        view.now += stall_duration;
+        queue_capacity = SIZE_MAX;
+      }
+      return false;
+    });
+    EXPECT_EQ(get_summaries_of_worker_1().empty(), is_expired);
+    run_until(1, 100ms, [] { return false; });
+    EXPECT_EQ(submitted.size(), is_expired ? 0 : kHandshakeCount);
+  }
 }
 
 TEST_F(TrackerWorkerTest, TakesAResentSummaryForNoSecondPacket) {
