@@ -280,6 +280,18 @@ TEST_F(ReloadTest, FilterReturnsWhenTheHolderOfExtraSessionsDies) {
   EXPECT_TRUE(cluster.run_until([&] { return filter.lease.is_serving; }, 120ms));
 }
 
+/// A known issue of the README. With the default BFD timers, a router withdraws a silent filter after 60 ms.
+TEST_F(ReloadTest, FilterReturnsBeforeTheRouterWithdrawsAPausedHolder) {
+  start_holder_of_extra_sessions();
+  cluster.link_delay = 10ms;
+  const TestNode& filter = cluster.get_node(kOtherFilter);
+  ASSERT_TRUE(cluster.run_until([&] { return !filter.lease.is_serving; }));
+  const auto paused = cluster.nodes.extract(kFilter);
+  const auto has_returned = [&] { return filter.lease.is_serving; };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.run_until(has_returned, 60ms)), "has_returned");
+  EXPECT_TRUE(cluster.run_until(has_returned, 60ms));
+}
+
 TEST_F(ReloadTest, FilterConfirmsTheImageOfAVoterWithoutAPrimary) {
   const NodeId primary = cluster.get_primary();
   ASSERT_TRUE(cluster.run_until([&] {
