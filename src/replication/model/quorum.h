@@ -48,7 +48,7 @@ class Quorums {
   }
 
   /// Lets a voter that holds every commit of its own view start a recovery view without the third voter. Only surviving
-  /// filters count. Any two intersect in a filter, which remembers the earlier fence.
+  /// filters count, unless two voters are intact. Any two intersect in a filter, which remembers the earlier fence.
   [[nodiscard]] constexpr bool is_partial_recovery_quorum(NodeCounts nodes) const {
     return is_voter_quorum(nodes) && has_filter_majority(nodes);
   }
