@@ -182,6 +182,33 @@ TEST_F(ReloadTest, SubmissionThatWaitedInAStalledConnectionRevivesNothing) {
   }
 }
 
+TEST_F(ReloadTest, StalledSubmissionOfALoadingNodeRevivesNothing) {
+  TestNode& primary = cluster.get_node(cluster.get_primary());
+  const auto backup = static_cast<NodeId>((cluster.get_primary() + 1) % 3);
+  cluster.kill_node(backup);
+  expire_sessions();
+  Bytes entries;
+  encode_entries(std::array{SessionEntry{make_key(1), {.proof = ProofLevel::kStrong}}}, entries);
+  const Poll poll{.summary = {.incarnation = 1, .wire_version = kWireFormatVersion}};
+  for (const SharedBytes& message :
+       {encode_message(poll), encode_message(Submit{1, SubmitKind::kConfirmed, entries})}) {
+    primary.replica.on_message(backup, Channel::kLive, *message, cluster.now);
+  }
+  cluster.run_for(100ms);
+  EXPECT_EQ(count_sessions(), 0);
+}
+
+TEST_F(ReloadTest, LoadingVoterThatAnswersPollsEstablishesSessions) {
+  expire_sessions(1);
+  cluster.kill_node(0);
+  cluster.run_for(4s);
+  for (const auto& [id, node] : cluster.nodes) node->bulk_resume_time = cluster.now + 1min;
+  cluster.start_node(0);
+  cluster.run_for(300ms);
+  EXPECT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
+  EXPECT_EQ(count_forwarded(0, 1, 1), 0);
+}
+
 TEST_F(ReloadTest, UncommittedInsertOfAnOldPrimaryExpiresDuringItsAbsence) {
   expire_sessions(1);
   const NodeId primary = cluster.get_primary();
