@@ -52,6 +52,7 @@ class Node final : private replication::Environment {
   [[nodiscard]] bool is_filter() const { return plan_.kind == replication::NodeKind::kFilter; }
   [[nodiscard]] bool is_voter() const { return plan_.kind == replication::NodeKind::kVoter; }
   [[nodiscard]] bool is_alive() const { return process_ != nullptr; }
+  [[nodiscard]] Duration get_pause_end() const { return paused_until_; }
   /// False while the process is absent or paused, or its workers are stalled: BFD then reports nothing healthy.
   [[nodiscard]] bool are_workers_running() const;
   /// Whether this process has ever offered to take traffic.

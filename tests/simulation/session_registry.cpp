@@ -7,6 +7,12 @@ namespace {
 
 /// A voter has synced a session to a committed image within this time.
 constexpr Duration kDurabilityDelay = 2500ms;
+/// That requires its process to have run for one sync interval, because a paused process syncs nothing.
+constexpr Duration kSyncInterval = 1s;
+
+Duration compute_durability_delay(const SessionRecord& record, const Node& node) {
+  return std::max(kDurabilityDelay, record.pause_durations.at(node.get_id()) + kSyncInterval);
+}
 
 }  // namespace
 
@@ -38,6 +44,13 @@ Duration SessionRegistry::get_holding_time(const Node& node, size_t index) const
   // A lagging node may hold an earlier session on the same tuple, which is no newer table.
   const bool is_held = sample.live[index] && sample.values[index].active_until > records_[index].previous_active_until;
   return is_held ? holding_times_[node.get_id()][index] : kForever;
+}
+
+void SessionRegistry::on_step() {
+  for (const Node& node : world_.nodes) {
+    if (!node.is_voter() || !node.is_alive() || world_.get_time() >= node.get_pause_end()) continue;
+    for (SessionRecord& record : records_) record.pause_durations.at(node.get_id()) += 1ms;
+  }
 }
 
 void SessionRegistry::on_packet_seen(const Node& /*node*/, size_t index) {
@@ -79,7 +92,11 @@ void SessionRegistry::on_table_sampled(const Node& node, const TableSample& prev
   for_each_index(on_all_voters, [&](size_t index) {
     std::optional<std::array<Duration, kNodeCapacity>>& times = records_[index].replicated_times;
     if (!times) times.emplace().fill(kForever);
-    for (Duration& time : *times) time = std::min(time, world_.get_time());
+    for (size_t id = 0; id < kNodeCapacity; ++id) {
+      if (times->at(id) != kForever) continue;
+      times->at(id) = world_.get_time();
+      records_[index].pause_durations.at(id) = 0ms;
+    }
   });
 }
 
@@ -106,13 +123,13 @@ void SessionRegistry::on_process_stopped(const Node& node) {
     if (record.replicated_times) {
       // The next process does not hold what this one had no time to sync.
       Duration& time = record.replicated_times->at(node.get_id());
-      if (world_.get_time() <= time + kDurabilityDelay) time = kForever;
+      if (world_.get_time() <= time + compute_durability_delay(record, node)) time = kForever;
     }
     if (!is_protected(index) || get_holders(index).any()) return;
     if (std::exchange(record.is_orphaned, true)) return;
     record.synced_voters = world_.select_nodes([&](const Node& voter) {
       return voter.is_voter() && record.replicated_times &&
-             world_.get_time() > record.replicated_times->at(voter.get_id()) + kDurabilityDelay;
+             world_.get_time() > record.replicated_times->at(voter.get_id()) + compute_durability_delay(record, voter);
     });
   });
 }

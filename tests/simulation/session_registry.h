@@ -21,6 +21,8 @@ struct SessionRecord {
   std::optional<Tick> previous_active_until;
   /// For each node, when every voter first held the session. A stop before the node has synced it discards the time.
   std::optional<std::array<Duration, kNodeCapacity>> replicated_times;
+  /// For each node, how long it has been paused since its entry of `replicated_times`.
+  std::array<Duration, kNodeCapacity> pause_durations{};
   /// At some moment no process that had served held the session.
   bool is_orphaned = false;
   /// The voters that had by then held it for long enough to have it on disk.
@@ -53,6 +55,7 @@ class SessionRegistry final : public Observer {
   [[nodiscard]] Duration get_holding_time(const Node& node, size_t index) const;
   [[nodiscard]] size_t get_establishment_count() const { return establishment_count_; }
 
+  void on_step() override;
   void on_packet_seen(const Node& node, size_t index) override;
   void on_table_sampled(const Node& node, const TableSample& previous) override;
   void on_process_stopped(const Node& node) override;
