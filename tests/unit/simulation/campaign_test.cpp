@@ -86,6 +86,22 @@ TEST(Campaign, BatchFromBeforeASnapshotRevivesNoSession) {
   expect_no_violation(generate_scenario(302'149), "stall-links {0} start=1073 duration=5034");
 }
 
+// Voter 2 submits inserts during a snapshot load, and its links deliver them 12 s later.
+TEST(Campaign, StalledInsertOfALoadingNodeRevivesNoSession) {
+  expect_no_violation(generate_scenario(406'187), "stall-links {0,1,3,4,5} start=7719 duration=12645");
+}
+
+// One voter is lost or has left, another fails permanently, and one of the two filters restarts.
+TEST(Campaign, TwoIntactVotersRecoverBesideARestartedFilter) {
+  expect_no_violation(generate_scenario(404'883), "kill {3} start=4405 duration=408");
+  expect_no_violation(generate_scenario(409'368), "kill {4} start=5051 duration=511");
+}
+
+// The only voter that keeps its disk is paused from 13 ms after an insert until the site loses power.
+TEST(Campaign, PausedVoterSyncsNoSession) {
+  expect_no_violation(generate_scenario(402'603), "pause {}+primary start=1844 duration=7487");
+}
+
 TEST(Campaign, SeedsReplayMessageForMessage) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     const std::string trace = record_trace(seed);
