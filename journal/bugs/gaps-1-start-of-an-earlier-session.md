@@ -12,3 +12,4 @@ history showed one live session with the first start.
 **Cost:** If the second query is truncated, the earlier session is listed too, with the warning that it may lie outside the period.
 
 **Test:** `HistoryMerge.JoinsTwoStartsOnlyIfTheReplyCoversTheTimeBetweenThem`.
+`test_period_omits_a_session_that_ended_while_a_tracker_was_down` shows the cost: it passes with 10,000 sessions and is expected to fail with 10,001.

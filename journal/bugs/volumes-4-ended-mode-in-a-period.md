@@ -19,3 +19,10 @@ the cause.
 
 **Also open:** The system test showed that a mode set within the second of the trackers' first start gets an extra period of under 1 s. The rule set's time is
 rounded down, so its modes seem to apply before the first recorded list of overrides. The test sets the mode 1 s later.
+
+**Tests of the open cases:** Each is expected to fail, and its counterpart without the trigger passes.
+
+| Trigger | Test | Counterpart |
+|---|---|---|
+| 100 later sessions | `test_period_omits_an_ended_mode_of_the_oldest_session[101]` | `[100]` |
+| The first second | `HistoryCausesTest.ListsAModeSetInTheFirstSecondOnce` | `ListsAModeSetAfterTheFirstSecondOnce` |
