@@ -38,5 +38,14 @@ TEST(KnownStateLoss, NoOlderRulesRunAfterEveryCopyIsLost) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(runs_older_rules), "runs_older_rules");
 }
 
+// Voter 6 is added and keeps running, while all other nodes restart from disks whose roster lacks it.
+TEST(KnownStateLoss, OldDisksAwaitAVoterThatWasAddedLater) {
+  const Scenario scenario = generate_scenario(502'490);
+  ASSERT_NE(format_scenario(scenario).find("add-node {6} start=8900"), std::string::npos);
+  const Findings findings = Simulation(scenario).run_scenario().findings;
+  const bool is_lost = findings.contains(Finding::kSessionMissing) || findings.contains(Finding::kRuleRollback);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost), "is_lost");
+}
+
 }  // namespace
 }  // namespace seawall::simulation
