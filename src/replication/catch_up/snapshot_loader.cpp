@@ -144,6 +144,8 @@ void SnapshotLoader::request_snapshot_parts() {
   const Peer& donor = peers_.get_peer(transfer_->donor);
   if (transfer_->has_started && !donor.summary.applied.is_set()) return fail("the donor lost its table");
   if (const std::optional<std::string_view> reason = find_expired_timeout()) return fail(*reason);
+  // Repeated requests would accumulate in a stalled connection, and the donor would answer them all when it resumes.
+  if (is_donor_silent()) return;
   if (!clock_.poll_timer(transfer_->request_time, transfer_->has_started ? kResponseTimeout : kPeerTimeout)) return;
   if (!transfer_->has_started) {
     transfer_->request_time = clock_.get_now();

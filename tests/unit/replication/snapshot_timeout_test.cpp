@@ -53,6 +53,16 @@ TEST_F(SnapshotTimeoutTest, TransferFromTheOnlyDonorContinuesAfterANetworkPartit
   EXPECT_EQ(get_filter_status().counters.snapshots_started, 1);
 }
 
+TEST_F(SnapshotTimeoutTest, SilentDonorGetsNoRepeatedRequests) {
+  kill_all_voters_but_one();
+  start_transfer();
+  cluster.cut_link(0, kFilter);
+  cluster.run_for(1s);
+  const uint64_t byte_count = get_filter_status().counters.bulk_bytes_sent;
+  cluster.run_for(10s);
+  EXPECT_EQ(get_filter_status().counters.bulk_bytes_sent, byte_count);
+}
+
 TEST_F(SnapshotTimeoutTest, TransferFinishesWhenEveryDonorStallsRepeatedly) {
   start_transfer();
   for (int stall_count = 0; stall_count < 30 && !get_filter_status().is_verified; ++stall_count) {

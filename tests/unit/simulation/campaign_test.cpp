@@ -102,6 +102,11 @@ TEST(Campaign, PausedVoterSyncsNoSession) {
   expect_no_violation(generate_scenario(402'603), "pause {}+primary start=1844 duration=7487");
 }
 
+// The links of filter 4 stall for 12 s during a snapshot load.
+TEST(Campaign, StalledSnapshotRequestsDelayNoExpiry) {
+  expect_no_violation(generate_scenario(509'182), "stall-links {3,4,5} start=1014 duration=12195");
+}
+
 TEST(Campaign, SeedsReplayMessageForMessage) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     const std::string trace = record_trace(seed);
