@@ -91,3 +91,13 @@ The seed is now a unit test. Both campaigns simulated 577 hours:
 | `limit-holders-unreachable` | 830 | 830 |
 | `limit-rule-disks-lost` | 1,457 | 1,457 |
 | `limit-stopped-clock` | 54 | 52 |
+
+## Campaigns with compound faults
+
+| Commit | First seed | Seeds | Seeds with a violation |
+|---|---|---|---|
+| c5f86ca | 400001 | 16,000 | 4: [402603](bugs/seeds-4-checker-expected-a-paused-voter-to-sync.md), [404883 and 409368](bugs/seeds-2-lost-voter-beside-a-restarted-filter.md), [406187](bugs/seeds-3-stalled-insert-of-a-loading-node.md) |
+| b8bc0c5 | 500001 | 16,000 | 2: [502490](bugs/seeds-6-old-disks-ignore-an-added-voter.md), which is open, and [509182](bugs/seeds-5-snapshot-requests-accumulate-in-a-stall.md) |
+| 49ba945 | 600001 | 14,000 | 0 |
+
+All but 509182 fail on 5d781e5 too.
