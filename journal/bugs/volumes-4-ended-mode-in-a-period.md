@@ -17,12 +17,9 @@ the cause.
 **Tests:** `test_mode_that_ended_while_a_tracker_was_down_does_not_apply_after_a_later_edit` and
 `HistoryMerge.IgnoresAPartialPeriodOnlyIfALaterReplyOfItsTrackerContainsIt`.
 
-**Also open:** The system test showed that a mode set within the second of the trackers' first start gets an extra period of under 1 s. The rule set's time is
-rounded down, so its modes seem to apply before the first recorded list of overrides. The test sets the mode 1 s later.
+**Second case:** The system test showed that a mode set within the second of the trackers' first start got an extra period of under 1 s. The rule set's time is
+rounded down, so its modes seemed to apply before the first recorded list of overrides. That test sets the mode 1 s later. The list's time is now rounded down
+too, which `HistoryCausesTest.ListsAModeSetInTheFirstSecondOnce` shows.
 
-**Tests of the open cases:** Each is expected to fail, and its counterpart without the trigger passes.
-
-| Trigger | Test | Counterpart |
-|---|---|---|
-| 100 later sessions | `test_period_omits_an_ended_mode_of_the_oldest_session[101]` | `[100]` |
-| The first second | `HistoryCausesTest.ListsAModeSetInTheFirstSecondOnce` | `ListsAModeSetAfterTheFirstSecondOnce` |
+**Still open:** With 100 later sessions, `test_period_omits_an_ended_mode_of_the_oldest_session[101]` is expected to fail; `[100]` passes. Not tried: a further
+query for the server of each disputed cause, which would not cover 100 later sessions at that server.

@@ -189,7 +189,12 @@ class CauseFinder {
       add_block_rule({}, rule, start, end == WallTime::max() && expiry_time < now ? expiry_time : end);
     }
     const auto list = std::ranges::find(query_.events, kOverridesListed, &storage::SiteEvent::kind);
-    if (list != query_.events.end()) first_list_time_ = list->time;
+    if (list == query_.events.end()) return;
+    // Rounded down like the times of rule sets, so that no later set precedes the list.
+    first_list_time_ = std::chrono::floor<std::chrono::seconds>(list->time);
+    for (auto& [server, periods] : mode_periods_) {
+      if (periods.front().start == list->time) periods.front().start = first_list_time_;
+    }
   }
 
   void add_rule_set(const rules::RuleSet& rule_set, WallTime start, WallTime end) {

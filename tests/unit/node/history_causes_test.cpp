@@ -1,7 +1,5 @@
 #include "node/history/history_causes.h"
 
-#include <gtest/gtest-spi.h>
-
 #include <nlohmann/json.hpp>
 
 #include "rules/codec.h"
@@ -48,11 +46,7 @@ TEST_F(HistoryCausesTest, ListsAModeSetAfterTheFirstSecondOnce) {
   EXPECT_EQ(count_mode_periods(kFirstSecond + 1600ms), 1);
 }
 
-// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
-TEST_F(HistoryCausesTest, ListsAModeSetInTheFirstSecondOnce) {
-  const ptrdiff_t period_count = count_mode_periods(kFirstSecond + 600ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(period_count, 1), "period_count");
-}
+TEST_F(HistoryCausesTest, ListsAModeSetInTheFirstSecondOnce) { EXPECT_EQ(count_mode_periods(kFirstSecond + 600ms), 1); }
 
 }  // namespace
 }  // namespace seawall::storage
