@@ -1,4 +1,4 @@
-# runbook-1: a backup lacks secrets that are behind a symbolic link (open)
+# runbook-1: a backup lacks secrets that are behind a symbolic link
 
 **Found by:** a model tester (procedures).
 
@@ -7,6 +7,6 @@ loss of that volume, the restored directory had only dangling links (2 of 2 runs
 
 **Cause:** `cp -r` copies a symbolic link, not its target. Release 0.1.0 documents no backup.
 
-**Not fixed.** `cp -rL` would copy the targets.
+**Fix:** The backup uses `cp -rL`. The restore's `cp -rT` then refused to replace a linked `secrets` with a directory, so it now copies through the link.
 
-**Test:** `test_a_backup_contains_secrets_behind_a_symbolic_link`, expected to fail.
+**Test:** `test_a_backup_restores_secrets_behind_a_symbolic_link`.

@@ -1,4 +1,4 @@
-"""Known issues of the backup and of the histories. Each test checks the case without its trigger first."""
+"""Known issues of the histories. Each test checks the case without its trigger first."""
 
 import shutil
 import time
@@ -9,27 +9,11 @@ import pytest
 from local_cluster import LocalCluster, wait_until
 from test_history_causes import CLIENT, get_causes
 from test_rules import write_rules
-from test_secrets import run_documented_commands
 from test_sessions import HEADER
 
 
 def expect_failure(request: pytest.FixtureRequest, reason: str) -> None:
     request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason))
-
-
-def test_a_backup_contains_secrets_behind_a_symbolic_link(
-    cluster: LocalCluster, tmp_path: Path, request: pytest.FixtureRequest
-) -> None:
-    backup_directory = tmp_path / "backup"
-    key_path = backup_directory / "secrets/cluster.key"
-    run_documented_commands("Back up", cluster, tmp_path)
-    assert key_path.resolve(strict=True).is_relative_to(backup_directory)
-
-    secrets_directory = cluster.directory / "secrets"
-    secrets_directory.symlink_to(secrets_directory.rename(tmp_path / "volume"))
-    run_documented_commands("Back up", cluster, tmp_path)
-    expect_failure(request, "`cp -r` copies the symbolic link")
-    assert key_path.resolve(strict=True).is_relative_to(backup_directory)
 
 
 def test_a_later_edit_does_not_end_a_block_in_the_history_of_a_period(

@@ -205,6 +205,21 @@ def run_documented_commands(heading: str, cluster: LocalCluster, working_directo
         subprocess.run(["sh", "-uc", script], cwd=working_directory, env=environment, check=True, timeout=120)
 
 
+def test_a_backup_restores_secrets_behind_a_symbolic_link(cluster: LocalCluster, tmp_path: Path) -> None:
+    secrets_directory = cluster.directory / "secrets"
+    secrets_directory.symlink_to(secrets_directory.rename(tmp_path / "volume"))
+    old_secrets = read_secrets(cluster)
+    run_documented_commands("Back up", cluster, tmp_path)
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "data")
+    (secrets_directory / "cluster.key").unlink()
+    assert (tmp_path / "backup/secrets/cluster.key").exists()
+
+    run_documented_commands("Restore", cluster, tmp_path)
+    assert secrets_directory.is_symlink()
+    assert read_secrets(cluster) == old_secrets
+
+
 @pytest.mark.parametrize("has_new_hash_keys", [False, True])
 def test_a_backup_restores_a_cluster_that_lost_every_disk(cluster: LocalCluster, tmp_path, has_new_hash_keys) -> None:
     network = Network(cluster)
