@@ -112,7 +112,8 @@ std::string RequestClient::describe_timeout(const Call& call) const {
   }
   // A new primary accepts no rule set until an activation quorum has followed its view.
   if (call.rule_set && view_.find_primary()) {
-    return "the primary has not accepted this change: " + describe_activation_quorum(peers_);
+    return "the primary has not accepted this change yet, but it may still take effect: " +
+           describe_activation_quorum(peers_);
   }
   return "no primary answered: the cluster needs two voting trackers; check `seawall status` and try again";
 }

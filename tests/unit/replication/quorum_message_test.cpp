@@ -60,7 +60,8 @@ TEST(QuorumMessage, EditThatANewPrimaryCannotAcceptNamesTheMissingNodes) {
   cluster.kill_node(cluster.get_primary());
   cluster.run_for(2s);
   EXPECT_THAT(run_edit(cluster, cluster.get_primary()).message,
-              testing::AllOf(HasSubstr("the primary has not accepted"), HasSubstr("node-3, or check")));
+              testing::AllOf(HasSubstr("the primary has not accepted"), HasSubstr("may still take effect"),
+                             HasSubstr("node-3, or check")));
 }
 
 TEST(QuorumMessage, DrainedNodesThatStillRunCountForBothQuorums) {
