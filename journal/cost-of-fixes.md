@@ -22,6 +22,32 @@ comparable. No cost was attributed to single changes, which include features as 
 By the medians, a filter scrubs 29% fewer packets per CPU-second, a rejoin takes 40% longer, and the p99 delay is seven times as long.
 A tracker is within 30 MB of the scenario's bound of 2 GiB. Three earlier pairs with 238b59a all passed, with similar figures and a p99 delay of up to 17 ms.
 
+### With the later fixes
+
+The same method, but the release ran only twice, for lack of time. In its first run the CPUs waited 553 s in all for the host,
+against at most 16 s in the other runs.
+
+| Measure | 1fad856 | f0971ee |
+|---|---|---|
+| Seed | 32285, 26005 | 15944, 4189, 2859 |
+| Verdict | Both passed | All passed |
+| Established packets dropped | 0, 0 | 0, 0, 0 |
+| Packets lost on the way to the killed filter | 7,047, 6,683 | 7,815, 8,649, 7,076 |
+| Million packets per filter CPU-second | 2.69, 3.04 | 2.23, 2.15, 2.18 |
+| Slowest rejoin, s | 3.76, 3.09 | 4.65, 4.83, 4.81 |
+| Peak memory of a node, GB | 1.96, 1.94 | 2.07, 2.07, 2.08 |
+| Peak memory of a filter, GB | Not reported | 1.96, 1.96, 1.96 |
+| Longest gap for a player, ms | 67, 67 | 100, 100, 100 |
+| Propagation p50, ms | 1.5, 1.6 | 5.5, 5.4, 5.5 |
+| Propagation p99, ms | 10.2, 6.3 | 10.5, 10.5, 13.8 |
+| Longest propagation, ms | 44, 31 | 63, 46, 50 |
+| Added delay p99, ms | 2.3, 0.88 | 4.0, 4.2, 9.2 |
+| Longest added delay, ms | 32, 23 | 177, 113, 132 |
+
+By the medians of f0971ee against the release's second run, a filter scrubs 28% fewer packets per CPU-second, a rejoin takes 56% longer, and
+the p99 delay is five times as long. Those three medians lie within the ranges of 16ee08e, so these runs show no further cost in them.
+The longest added delay reached 177 ms, against 150 ms with 16ee08e.
+
 ## `full-attack`
 
 All six runs failed, and none dropped a packet of an established session. Release 0.1.0 failed only because its lab did not reach the load.
