@@ -75,3 +75,18 @@ Each case ran once, unchanged, on two cores of a busy machine. The first 41 of t
 | Failed | `K3/filters-cut-off`, as above. `disks-2/concurrent-snapshots-one-tracker`: no filter was verified in 90 s; alone on four cores it passed. |
 | Invalid, as in their first run above; the adapted copies were not rerun | `expiry-1/filter-after-turnover`, `expiry-1/warm-filter-after-turnover`, `expiry-15/long-absence`, both of `replication-2`, `review-3/long-absence`, `connectors-8/upgrade-without-bird`, `connectors-1/strict-rp-filter`, `connectors-2/next-hop-router`, `record-3/drained-share-sessions`, both of `api-1`, `api-2/rollback-target`, `api-3/edits-blocked`, `record-6/edits-blocked` |
 | Invalid because the harness was 2.7 s late | `K22/weak-quota` |
+
+## Tier 2 on f0971ee
+
+Each of the 114 cases ran once, unchanged, on two cores of its own.
+
+| Result | Cases |
+|---|---|
+| Passed | 91 |
+| Invalid without the DDNet server, and passed with it | `expiry-6/ddnet-player`, `expiry-6/ddnet-blind` |
+| Invalid, and passed with `--confirm` added to each push | `verdicts-6/coverage`, `verdicts-3/out-of-state`, `verdicts-7/cap-after-rollback`, `verdicts-4/session-cap`, `answers-4/allowed-fragments`, `connectors-6/xdp-gro`, `connectors-7/xdp-duplicates`, `connectors-9/filter-mtu`, `connectors-9/filter-address`, `connectors-10/bfd-stale-init`, `connectors-13/return-flow-hash`, `connectors-14/bird-stop-leak`, `connectors-15/next-hop-family` |
+| Failed, like their first run above | `disks-7/filter-only-routers`, `K25/carpet-syn`, `K25/carpet-udp-large`, `K25/repeating-flows`, `K38/retrying-flood-join-rate` |
+| Invalid, like their first run above | `operator-7/reused-id-voter`, `record-10/stale-refusal`, `api-10/refused-but-active` |
+
+With `--confirm`, these cases of tier 1 passed too: the three `after-turnover` cases of `expiry-1`, `expiry-15/long-absence`,
+`connectors-1/strict-rp-filter`, `connectors-2/next-hop-router` and `connectors-8/upgrade-without-bird`. `record-3/drained-share-sessions` stayed invalid.
