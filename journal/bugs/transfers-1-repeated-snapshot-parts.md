@@ -1,4 +1,4 @@
-# transfers-1: after one stall, a snapshot over a slow link is sent several times (open)
+# transfers-1: after one stall, a snapshot over a slow link is sent several times
 
 **Found by:** a model tester (transfers), in the [record check](../record-check-f0971ee.md).
 
@@ -19,7 +19,21 @@ received 1.3 tables each after a pause of 2 s.
 copies take over 400 ms to arrive, they delay the next window and cause its repetition too. Release 0.1.0 left that cycle by starting a new transfer,
 which [4d3ec45](disks-2-snapshots-restart-after-a-stall.md) no longer does. The fix of [seeds-5](seeds-5-snapshot-requests-accumulate-in-a-stall.md) does not apply, because the donor answers polls.
 
-**Not fixed:** No fix has been tried. A duplicate part could restart the loader's request timer, and the donor could ignore a repeated request while its queue is not empty.
+**Fix:** Every part of the transfer restarts the loader's request timer, even one that it discards. That includes the parts behind a lost one, which started the same cycle.
 
-**Test:** `KnownSnapshotIssues.DelayedPartsAreNotSentAgain` is expected to fail. It shows the copies but not the cycle, because the tests' network has no rate limit.
-That network also reports no queued bytes, which a fix at the donor would need.
+| Fault | With the fix, three runs each |
+|---|---|
+| None | 6.9 to 7.0 s, 17 MB |
+| The donor is paused for 1 s | 7.5 to 8.3 s, 20 to 21 MB |
+| The link is cut for 1 s | 10.9 to 12.7 s, 25 MB |
+| The donor's `peer-bulk` thread stops for 1 s | 7.6 to 8.2 s, 20 to 21 MB |
+
+In one run each of 5c01463, which lacks the fix, the cut cost 27.9 s and 67 MB, but the pause did not start the cycle (6.3 s, 17 MB).
+
+**Cost:** A lost part is requested again 400 ms after the rest of its window has arrived, instead of 400 ms after its predecessor.
+
+**Still open:** While a donor answers polls but no part arrives, the loader repeats its window every 400 ms. The donor queues these copies, up to about 8 MiB per receiver, and sends them after the stall.
+`KnownSnapshotIssues.DelayedPartsAreNotSentAgain` shows this and is expected to fail.
+
+**Tests:** `SnapshotTimeoutTest.DuplicatePartsOnASlowLinkCauseNoFurtherDuplicates` and `LostPartsOnASlowLinkAreRequestedAgainOnce`. Without the fix, the first sends 3.9 times
+its limit of bytes, and the second has no table after 60 s.

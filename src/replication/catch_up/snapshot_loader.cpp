@@ -74,6 +74,8 @@ void SnapshotLoader::handle_part(NodeId source, const SnapshotPart& part) {
   if (part.generation != transfer_->donor_generation || store_.get_generation() != transfer_->store_generation) {
     return fail("the donor's table or this node's was replaced");
   }
+  // The expected part may be queued behind discarded ones. Requesting it again would add duplicates to that queue.
+  transfer_->request_time = clock_.get_now();
   if (part.partition_index != transfer_->received_count || part.partition_index >= transfer_->partition_count) return;
   store_.merge_snapshot_part(part);
   progress_time_ = clock_.get_now();

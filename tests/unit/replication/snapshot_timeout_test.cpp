@@ -32,6 +32,16 @@ class SnapshotTimeoutTest : public testing::Test {
     return cluster.run_until([this] { return get_filter_status().is_verified; }, timeout);
   }
 
+  /// Returns the bulk bytes that node 0 sends for one snapshot, whose parts are delayed once by `stall_duration`.
+  uint64_t measure_snapshot_bytes(Duration stall_duration) {
+    TestNode& donor = cluster.get_node(0);
+    const uint64_t initial_bytes = donor.get_status().counters.bulk_bytes_sent;
+    start_transfer();
+    donor.bulk_resume_time = std::max(cluster.now, donor.bulk_resume_time) + stall_duration;
+    EXPECT_TRUE(wait_until_verified(60s));
+    return donor.get_status().counters.bulk_bytes_sent - initial_bytes;
+  }
+
   TestCluster cluster{3, 1};
 };
 
@@ -61,6 +71,29 @@ TEST_F(SnapshotTimeoutTest, SilentDonorGetsNoRepeatedRequests) {
   const uint64_t byte_count = get_filter_status().counters.bulk_bytes_sent;
   cluster.run_for(10s);
   EXPECT_EQ(get_filter_status().counters.bulk_bytes_sent, byte_count);
+}
+
+TEST_F(SnapshotTimeoutTest, DuplicatePartsOnASlowLinkCauseNoFurtherDuplicates) {
+  kill_all_voters_but_one();
+  cluster.get_node(0).part_transmission_time = 50ms;
+  const uint64_t snapshot_bytes = measure_snapshot_bytes(0s);
+  EXPECT_LE(measure_snapshot_bytes(500ms), snapshot_bytes * 3 / 2);
+}
+
+TEST_F(SnapshotTimeoutTest, LostPartsOnASlowLinkAreRequestedAgainOnce) {
+  kill_all_voters_but_one();
+  TestNode& donor = cluster.get_node(0);
+  donor.part_transmission_time = 50ms;
+  const uint64_t snapshot_bytes = measure_snapshot_bytes(0s);
+  const auto get_sent_bytes = [&] { return donor.get_status().counters.bulk_bytes_sent; };
+  const uint64_t initial_bytes = get_sent_bytes();
+  start_transfer();
+  cluster.cut_links.insert({0, kFilter});
+  ASSERT_TRUE(cluster.run_until([&, bytes_at_cut = get_sent_bytes()] { return get_sent_bytes() > bytes_at_cut; }));
+  cluster.cut_links.clear();
+  EXPECT_TRUE(wait_until_verified(60s));
+  EXPECT_EQ(get_filter_status().counters.snapshots_started, 1);
+  EXPECT_LE(get_sent_bytes() - initial_bytes, snapshot_bytes * 3 / 2);
 }
 
 TEST_F(SnapshotTimeoutTest, TransferFinishesWhenEveryDonorStallsRepeatedly) {

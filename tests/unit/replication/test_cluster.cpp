@@ -35,6 +35,9 @@ void TestNode::send(NodeId target, Channel channel, SharedBytes message) {
   }
   if (!cluster_.nodes.contains(target) || cluster_.cut_links.contains({id_, target})) return;
   TestNode& node = cluster_.get_node(target);
+  if (std::holds_alternative<SnapshotPart>(decoded)) {
+    bulk_resume_time = std::max(cluster_.now, bulk_resume_time) + part_transmission_time;
+  }
   const Instant send_time = channel == Channel::kBulk ? std::max(cluster_.now, bulk_resume_time) : cluster_.now;
   node.deliveries_.emplace(send_time + cluster_.link_delay,
                            [&node, source = id_, channel, message = std::move(message)](Instant now) {

@@ -81,6 +81,8 @@ class TestNode final : public Environment {
   Duration rule_store_delay{};
   /// Bulk messages from this node are delivered no earlier than this, as if its bulk thread were descheduled.
   Instant bulk_resume_time;
+  /// Each snapshot part from this node occupies its bulk channel for this long, as on a link with a rate limit.
+  Duration part_transmission_time{};
   /// The node's clock is behind that of the cluster by this much.
   Duration clock_lag{};
   bool are_workers_running = true;
