@@ -47,5 +47,13 @@ TEST(KnownStateLoss, OldDisksAwaitAVoterThatWasAddedLater) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost), "is_lost");
 }
 
+// A bit flips in the table of voter 1, while all other nodes are off. They return with old disks.
+TEST(KnownStateLoss, DamagedOnlyHolderKeepsItsIntactSessions) {
+  const Scenario scenario = generate_scenario(910'082);
+  ASSERT_NE(format_scenario(scenario).find("flip-bits {1} start=3318"), std::string::npos);
+  const bool is_lost = Simulation(scenario).run_scenario().findings.contains(Finding::kEarlyExpiry);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost), "is_lost");
+}
+
 }  // namespace
 }  // namespace seawall::simulation
