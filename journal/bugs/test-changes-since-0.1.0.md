@@ -174,6 +174,35 @@ Model testers who had not written them compared these with 5d781e5, mostly by re
 | `test_a_server_link_without_carrier_causes_no_routing_loop[node_link-1]`, `test_a_probe_returns_if_the_server_route_is_in_another_table`, `test_a_probe_returns_only_while_the_server_link_has_carrier` | **Expected failures again,** with their assertions. The setting that made them pass caused loops and losses without a fault. The README lists their bugs. |
 | The other changes in `tests/interop` | **As strict.** Each expected failure fails at the assertion that its mark covers. |
 
+## Review of six files, commit by commit
+
+A model reviewer who had written none of them read each commit to these files from 238b59a to 14938ce, and ran them: 56 cases passed and 24 failed
+as expected. No check of 238b59a is weaker. The README has a row for the bug of each mark, but does not name every marked test.
+
+| File | Change | Verdict |
+|---|---|---|
+| `test_link_faults.py` | `is_delivered` discards earlier packets; the expected failure of router-4 has two more faults | **Stricter.** The former case is `[tunnel]`, with the same 2 s. |
+| | 7e38932 replaced `rp_filter` with a firewall in `…_if_no_probe_returns` | **Restored** as a second case. Both are expected failures, as each was before. |
+| | 2e67a09 marked eight cases that had passed since 7e38932 | **Open:** their fix was withdrawn. Three of them may also pass. The end of `…_has_no_carrier` is no longer reached. |
+| | `test_filters_that_restart_…` no longer requires delivery before the restart | **Weaker** than in 7e38932, and not restored: that step is router-4, and `…_cannot_forward[link]` fails at it. |
+| `test_router_faults.py` (new) | 7e38932 deleted the test of an IPv6 backup route, and inverted the check of an IPv4 one | **Weaker** until 2e67a09 restored both. The IPv4 case passed in 38a5ea3, and is **open.** |
+| | Three tests of probes without carrier are marked | **Open,** with their assertions. Their positive controls precede the marks. |
+| | The rule's priority is 32765; `remove_server_carrier` reads the broadcast routes | **As strict.** The script uses that priority, and the count is still exact. |
+| `test_operator_tasks.py` | Each filter's rate has its own interval; the flood runs at nice -15 | **As strict.** The measurement was wrong. The rate, tolerances and limits are the same. |
+| `test_history_causes.py` (new) | A test set its mode 1 s later after it had failed | **Restored** without the delay, which avoided the bug that 359aaf3 fixes. It passed 20 of 20 runs. Only `ListsAModeSetInTheFirstSecondOnce` triggers that bug reliably. |
+| | The waits of 0.1, 1 and 3.1 s | **Unchanged** since their tests were added. They separate events by the history's resolution. |
+| `test_restore.py` (new) | Helpers were extracted; the wait for the clock starts after the stop instead of before it | **As strict,** with the same faults and assertions |
+| | be47b5c and 1ba235f each marked a test that had passed | **Open:** their fixes were withdrawn. The marks are strict, and the assertions after the first failing one do not run. |
+| `test_warm_restart.py` | Imports, and a new test | **As strict** |
+
+The author of two new assertions reported that it had loosened them before their first commit. Neither the log nor this journal identifies them.
+The likeliest are two waits of 61c6e39 in `ExtraSessionTest`, which were traced:
+
+| Test | Trace | Verdict |
+|---|---|---|
+| `FiltersReturnAfterOneTransferAndStayInUse` | The filters return 20 ms after the transfer, and nothing was checked for 200 ms | **Made stricter:** they must return within 200 ms, and stay in use from then on |
+| `FilterThatReachesOnlyACopyGetsAllSessions` | The filter lacks sessions for 30 ms after the copy is complete, and the test allows 250 ms | **Kept,** as the bound of the neighbouring tests. It counts from the complete copy, so it omits the 1.3 s before, in which that filter is cut off from the holder and serves without those sessions. The filter later withdraws for 1.2 s although it has them all. |
+
 ## Checks that are still weaker
 
 The product fails the released form of these checks. An expected failure shows each excess.

@@ -18,7 +18,7 @@ the cause.
 `HistoryMerge.IgnoresAPartialPeriodOnlyIfALaterReplyOfItsTrackerContainsIt`.
 
 **Second case:** The system test showed that a mode set within the second of the trackers' first start got an extra period of under 1 s. The rule set's time is
-rounded down, so its modes seemed to apply before the first recorded list of overrides. That test sets the mode 1 s later. The list's time is now rounded down
+rounded down, so its modes seemed to apply before the first recorded list of overrides. The list's time is now rounded down
 too, which `HistoryCausesTest.ListsAModeSetInTheFirstSecondOnce` shows.
 
 **Still open:** With 100 later sessions, `test_period_omits_an_ended_mode_of_the_oldest_session[101]` is expected to fail; `[100]` passes. Not tried: a further

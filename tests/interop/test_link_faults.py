@@ -167,14 +167,20 @@ def test_a_next_hop_without_bird_keeps_the_traffic_beside_a_router_with_only_a_d
     assert_delivery_continues(is_delivered)
 
 
+@pytest.mark.parametrize(
+    "host_command",
+    [
+        "sysctl -q net.ipv4.conf.all.rp_filter=2",  # The nodes have no route to the source of the probes.
+        "nft 'table ip firewall { chain input { type filter hook input priority 0; udp length 16 drop; }; }'",
+    ],
+    ids=["rp_filter", "firewall"],
+)
 def test_a_next_hop_without_bird_keeps_the_traffic_if_no_probe_returns(
-    site: RoutedSite, request: pytest.FixtureRequest
+    site: RoutedSite, host_command: str, request: pytest.FixtureRequest
 ) -> None:
     is_delivered = deploy_two_routers(site, uses_next_hop_servers=True, second_router_script="ip link set servers down")
     for host in site.hosts.values():
-        host.run_script(
-            "nft 'table ip firewall { chain input { type filter hook input priority 0; udp length 16 drop; }; }'"
-        )
+        host.run_script(host_command)
     wait_until(is_delivered)
     stop_next_hop_bird(site)
     request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=False, reason="without probes, BFD decides"))

@@ -56,7 +56,6 @@ def test_block_that_ended_while_a_tracker_was_down_does_not_apply_afterwards(
 
 def test_mode_that_ended_while_a_tracker_was_down_does_not_apply_after_a_later_edit(cluster: LocalCluster) -> None:
     mirror_flows(cluster, [(CLIENT, 1000)], [b"first", b"second"])
-    time.sleep(1)  # Otherwise the time of the next rule set, rounded down to seconds, can precede the trackers' start.
     cluster.run("rules", "mode", "198.51.100.7", "observe")
     path = f"/v1/sessions/history?client={CLIENT}"
     wait_until(lambda: "mode observe" in str(cluster.send_admin_request("tracker-3", "GET", path)[1]))

@@ -365,8 +365,9 @@ TEST_F(ExtraSessionTest, FiltersReturnAfterOneTransferAndStayInUse) {
     for (const NodeId id : {4, 5, 6}) EXPECT_TRUE(!is_serving(id) || has_all_sessions(id));
     return has_all_sessions(4) && has_all_sessions(5) && has_all_sessions(6);
   }));
-  cluster.run_for(200ms);
-  EXPECT_FALSE(cluster.run_until([&] { return !is_serving(3) || !is_serving(4) || !is_serving(5) || !is_serving(6); }));
+  const auto are_all_serving = [&] { return is_serving(3) && is_serving(4) && is_serving(5) && is_serving(6); };
+  ASSERT_TRUE(cluster.run_until(are_all_serving, 200ms));
+  EXPECT_FALSE(cluster.run_until([&] { return !are_all_serving(); }, 6s));
 }
 
 TEST_F(ExtraSessionTest, FilterThatReachesOnlyACopyGetsAllSessions) {
