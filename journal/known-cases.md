@@ -90,3 +90,13 @@ Each of the 114 cases ran once, unchanged, on two cores of its own.
 
 With `--confirm`, these cases of tier 1 passed too: the three `after-turnover` cases of `expiry-1`, `expiry-15/long-absence`,
 `connectors-1/strict-rp-filter`, `connectors-2/next-hop-router` and `connectors-8/upgrade-without-bird`. `record-3/drained-share-sessions` stayed invalid.
+
+## Concurrent snapshots on 14938ce
+
+`disks-2/concurrent-snapshots-one-tracker` ran six times, unchanged, on cores that were idle at the start and reserved for it. Other cores
+of the machine were busy. It requires 16 verified filters within 90 s. Every control passed, and every filter started one snapshot.
+
+| Cores | Result | Verified filters in each run |
+|---|---|---|
+| 2 | 3 of 3 [failed](bugs/disks-2-snapshots-restart-after-a-stall.md) | 0 after 90.2 s, 16 after 90.3 s, 0 after 90.5 s |
+| 4 | 3 of 3 passed | 16 after 38.4, 40.0 and 40.4 s |

@@ -19,4 +19,5 @@ Port 11212 loses nothing, and neither do 80 look-ups per second from unlisted po
 
 **Fix:** None was tried. `FirstPackets.FromAReflectorGetASixteenthWithoutContention` requires the restriction.
 
-**Test:** `KnownDatagramIssues.PlayerAtAReflectorPortLosesNothingWithoutAFlood` is expected to fail.
+**Test:** `KnownDatagramIssues.PlayerAtAReflectorPortLosesNothingWithoutAFlood` is expected to fail. So is
+`KnownReplyIssues.LookupFromANarrowServiceExpectsItsReply`, which shows the missing hint for a DNS reply.

@@ -18,6 +18,7 @@ than before.
 
 **What remains:** With all 19 nodes and the flood on 2 cores of a loaded machine, the case still misses its 90 s (2 of 2 runs), now with
 one start per filter. Two filters that were examined gained 2 to 4% in about 27 s. On 4 cores it passes in 47 s. A higher priority for
-`peer-bulk` was not tried: it would take CPU time from the packet workers.
+`peer-bulk` was not tried: it would take CPU time from the packet workers. The case also
+[fails on 2 cores of its own](../known-cases.md#concurrent-snapshots-on-14938ce). No test shows this remainder.
 
 **Tests:** `SnapshotTimeoutTest`. Before the fix, `TransferFinishesWhenEveryDonorStallsRepeatedly` had 31 starts and no table.
