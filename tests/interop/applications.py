@@ -1,5 +1,6 @@
 """Real servers and clients, and how to tell that each client still receives answers."""
 
+import fcntl
 import re
 import sys
 from collections.abc import Callable
@@ -71,13 +72,17 @@ def start_servers(site: RoutedSite, niceness: int = 0) -> Process:
 def start_teeworlds_client(host: Namespace, name: str, is_rendering: bool = True) -> Process:
     """Software rendering takes most of a core. Unless `is_rendering`, Mesa draws nothing."""
     frame_limit = "gfx_limitfps 1; gfx_maxfps 30" if is_rendering else "cl_cpu_throttle 15"
-    display = host.start_process(f"{name}-xvfb", "Xvfb", "-displayfd", 1, "-screen", 0, "320x240x24")
+    # Servers in different network namespaces get the same display number, and so compile their keymaps to one file.
+    with Path("/usr/bin/Xvfb").open("rb") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        display = host.start_process(f"{name}-xvfb", "Xvfb", "-displayfd", 1, "-screen", 0, "320x240x24")
+        display_number = wait_until(lambda: re.search(r"^\d+$", display.read_log(), re.MULTILINE))[0]
     settings = "cl_show_welcome 0; snd_enable 0; gfx_fullscreen 0; gfx_screen_width 320; gfx_screen_height 240"
     return host.start_process(
         *(name, "/usr/games/teeworlds"),
         f"{settings}; gfx_vsync 0; {frame_limit}; gfx_texture_quality 0; connect {UDP_SERVER}:8303",
         HOME=str(host.log_directory),
-        DISPLAY=":" + wait_until(lambda: re.search(r"^\d+$", display.read_log(), re.MULTILINE))[0],
+        DISPLAY=f":{display_number}",
         SDL_AUDIODRIVER="dummy",
         **({"LP_NUM_THREADS": "1"} if is_rendering else {"GALLIUM_NOOP": "1"}),
     )

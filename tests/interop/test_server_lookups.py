@@ -1,0 +1,44 @@
+"""A server's own UDP flows beside its DNS look-ups. routed_site.py draws the network."""
+
+import socket
+
+import pytest
+from linked_cluster import open_socket
+from local_cluster import wait_until
+from routed_site import CLIENT_ADDRESSES, TCP_SERVER, UDP_SERVER, RoutedSite
+from test_router_access import bind_socket
+
+LOOKUP_COUNT = 20
+CONNECTION_COUNT = 20
+
+
+def exchange_two_requests(site: RoutedSite, remote: socket.socket) -> None:
+    local = bind_socket(site.servers, UDP_SERVER)
+    for payload in (b"A", b"AAAA"):
+        local.sendto(payload, remote.getsockname())
+        remote.sendto(*remote.recvfrom(100))
+
+
+def test_lookups_leave_a_session_for_a_flow_from_an_unlisted_port(
+    site: RoutedSite, request: pytest.FixtureRequest
+) -> None:
+    site.deploy_seawall("enforce")
+    path = site.cluster_directory / "rules.toml"
+    tables = path.read_text().partition("\n")[2]
+    path.write_text(f"version = {site.rule_version + 1}\n{tables}[limits.default]\nmax_weak_sessions = 4\n")
+    site.run_seawall("rules", "push", path, "--confirm")
+    resolver = bind_socket(site.internet, CLIENT_ADDRESSES[0], 53)
+    for _ in range(LOOKUP_COUNT):
+        exchange_two_requests(site, resolver)
+
+    # The sessions of these connections show that the trackers have processed the earlier look-ups.
+    listener = open_socket(site.servers, socket.AF_INET, socket.SOCK_STREAM)
+    listener.bind((TCP_SERVER, 7000))
+    listener.listen()
+    for _ in range(CONNECTION_COUNT):
+        open_socket(site.internet, socket.AF_INET, socket.SOCK_STREAM).connect(listener.getsockname())
+    wait_until(lambda: list(site.get_proofs().values()).count("strong") > CONNECTION_COUNT // 2)
+
+    exchange_two_requests(site, bind_socket(site.internet, CLIENT_ADDRESSES[0], 27017))
+    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="look-ups fill the weak quota"))
+    wait_until(lambda: any(client.endswith(":27017") for client, _ in site.get_proofs()), 2)
