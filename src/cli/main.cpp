@@ -33,12 +33,39 @@ void add_commands(CLI::App& app) {
   add_rules_command(app);
 }
 
+/// An empty value, as from an unset shell variable, would count as an omitted option and select another target.
+void reject_empty_values(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    // These values are data, and select nothing.
+    if (option->check_lname("payload") || option->check_lname("tcp-flags") || option->check_lname("author")) continue;
+    if (command.get_name() == "add-server" && option->check_lname("name")) continue;
+    option->check([](const std::string& value) { return std::string(value.empty() ? "the value is empty" : ""); });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) reject_empty_values(*subcommand);
+}
+
+/// Returns the arguments in the reverse order that CLI11 expects. `--OPTION=` becomes the option and an empty value,
+/// because CLI11 would take the next argument, such as `--dry-run`, as its value.
+std::vector<std::string> list_reversed_arguments(int argument_count, char** arguments) {
+  std::vector<std::string> reversed;
+  for (int index = argument_count - 1; index > 0; --index) {
+    std::string argument = arguments[index];
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+      argument.pop_back();
+      reversed.emplace_back();
+    }
+    reversed.push_back(std::move(argument));
+  }
+  return reversed;
+}
+
 int run_command_line(int argument_count, char** arguments) {
   CLI::App app("Seawall keeps game and voice servers reachable during floods.", "seawall");
   app.set_version_flag("--version", fmt::format("seawall {}", get_release_version()));
   add_commands(app);
+  reject_empty_values(app);
   try {
-    app.parse(argument_count, arguments);
+    app.parse(list_reversed_arguments(argument_count, arguments));
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageExitCode;
   }

@@ -448,7 +448,11 @@ inline bool Filter::apply_rule(const rules::RuleSet& rules, uint32_t rule_index,
     const bool is_dropped = verdicts[index].reason >= Reason::kForgedSource;
     if ((!is_admitted && !is_dropped) || get_packet(index).fragment != Fragment::kFirst) continue;
     if (is_admitted) {
-      admission_.record_first_fragment(get_packet(index));
+      const PacketState& packet = get_state(get_packet(index));
+      if (verdicts[index].reason != Reason::kAllowRule && admission_.try_drop_incomplete_datagram(packet)) {
+        set_verdict(packet, apply_mode({Reason::kUnrelatedFragment}, packet.prefix));
+      }
+      admission_.record_first_fragment(packet);
     } else {
       admission_.record_dropped_datagram(get_packet(index));
     }

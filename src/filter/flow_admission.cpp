@@ -23,6 +23,10 @@ constexpr uint32_t kCountedFragmentRateMax = 1000;
 constexpr uint32_t kFirstFragmentPassed = 0;
 constexpr uint32_t kFirstFragmentDropped = 1;
 
+/// The values of SharedState::incomplete_datagrams.
+constexpr uint32_t kBeforeFirstFragment = 0;
+constexpr uint32_t kAfterFirstFragment = 1;
+
 /// Returns whether the latest first fragment of an address pair passed. A later drop gives its entry Rank::kInvalid.
 bool has_passed_first_fragment(const FlowCache::Flow& pair, FlowCache::Time now) {
   const std::optional<FlowCache::Entry> entry = pair.touch_entry(now);
@@ -53,6 +57,16 @@ bool is_invalid_first_packet(const Candidate& candidate) {
 
 bool has_reflector_port(const Packet& packet) {
   return packet.protocol == kProtocolUdp && rules::is_reflector_port(packet.source_port);
+}
+
+/// Returns whether ordinary traffic explains the candidate's reflector port. A NAT assigns ports from 1024 up (RFC
+/// 4787, REQ-3), and a server's own sockets can have ephemeral ports within the range of a service.
+bool may_be_client_or_reply(const Candidate& candidate) {
+  constexpr uint16_t kNatPortMin = 1024;
+  const Packet& packet = *candidate.packet;
+  const auto& ports = candidate.service->ports;
+  return packet.source_port >= kNatPortMin ||
+         (packet.destination_port >= kEphemeralPortMin && ports.first != ports.last);
 }
 
 Prerequisite get_prerequisite(const Candidate& candidate) {
@@ -353,8 +367,10 @@ bool FlowAdmission::restricts_invalid_packet(const Candidate& candidate) const {
 }
 
 Reason FlowAdmission::admit_restricted_packet(Candidate& candidate, Evidence evidence) {
-  const bool may_be_running = evidence != Evidence::kNone && !has_reflector_port(*candidate.packet);
-  if (may_be_running && try_admit_unranked(candidate, Rank::kOverAllowance)) return candidate.reason;
+  const bool may_be_legitimate = has_reflector_port(*candidate.packet)
+                                     ? !spender_.is_load_above_rate(candidate) && may_be_client_or_reply(candidate)
+                                     : evidence != Evidence::kNone;
+  if (may_be_legitimate && try_admit_unranked(candidate, Rank::kOverAllowance)) return candidate.reason;
   return admit_with_rank(candidate, Rank::kInvalid);
 }
 
@@ -446,6 +462,20 @@ void FlowAdmission::record_dropped_datagram(const Packet& packet) {
     pair.insert_entry({.priority = {Rank::kInvalid, kWeightMax}}, cache_time_);
 }
 
+bool FlowAdmission::try_drop_incomplete_datagram(const Packet& packet) {
+  const uint64_t datagram_hash = hash_datagram(packet);
+  const std::optional<uint32_t> phase = state_.incomplete_datagrams.find_value(datagram_hash, cache_time_);
+  if (!phase) return false;
+  // The entry is renewed only once, so that it expires even if the sender reuses the identification.
+  if (phase == kBeforeFirstFragment) {
+    state_.incomplete_datagrams.insert_pair(datagram_hash, cache_time_, kAfterFirstFragment);
+  }
+  // The fragments that have passed stay in the server's memory, so their tokens are not refunded.
+  state_.unrelated_fragment_limiter.clear_token_count(hash_pair(packet), cache_time_);
+  state_.unrelated_fragment_limiter.enable_excess_burst(packet.destination, cache_time_);
+  return true;
+}
+
 void FlowAdmission::raise_fragment_share(Candidate& candidate) {
   const double share = state_.limit_shares.get_share({candidate.packet->destination, LimitShares::kFragmentsCode});
   candidate.rate =
@@ -461,9 +491,12 @@ Reason FlowAdmission::admit_later_fragment(Candidate& candidate) {
   Rank rank = level >= PairLevel::kStrong ? Rank::kVerified : Rank::kKnownAddress;
   // A forged first fragment must not affect an address with a session.
   if (level == PairLevel::kNone) {
-    const std::optional<uint32_t> verdict =
-        state_.first_fragment_verdicts.find_value(hash_datagram(*candidate.packet), cache_time_);
-    if (verdict == kFirstFragmentDropped) return Reason::kUnrelatedFragment;
+    const uint64_t datagram_hash = hash_datagram(*candidate.packet);
+    const std::optional<uint32_t> verdict = state_.first_fragment_verdicts.find_value(datagram_hash, cache_time_);
+    if (verdict == kFirstFragmentDropped ||
+        state_.incomplete_datagrams.find_value(datagram_hash, cache_time_) == kAfterFirstFragment) {
+      return Reason::kUnrelatedFragment;
+    }
     rank = verdict || has_passed_first_fragment(pair, cache_time_) ? Rank::kRetry : Rank::kInvalid;
   }
   if (rank != Rank::kInvalid && is_heavy(*candidate.packet, *candidate.server.policy->limits, pair_hash)) {
@@ -491,9 +524,16 @@ Reason FlowAdmission::admit_later_fragment(Candidate& candidate) {
 Reason FlowAdmission::admit_unrelated_fragment(const Candidate& candidate, uint64_t pair_hash) {
   UnrelatedFragmentLimiter& limiter = state_.unrelated_fragment_limiter;
   const Address& server = candidate.packet->destination;
-  if (!limiter.has_token(server, now_) || !is_admission(spender_.charge_attempt(candidate, Rank::kInvalid))) {
+  const uint64_t datagram_hash = hash_datagram(*candidate.packet);
+  const bool has_token = limiter.has_token(server, now_);
+  const bool is_within_limit =
+      has_token || (limiter.has_excess_token(server, pair_hash, datagram_hash, filters_in_use_, now_, cache_time_) &&
+                    !state_.incomplete_datagrams.find_value(datagram_hash, cache_time_));
+  if (!is_within_limit || !is_admission(spender_.charge_attempt(candidate, Rank::kInvalid))) {
+    state_.incomplete_datagrams.insert_pair(datagram_hash, cache_time_, kBeforeFirstFragment);
     return Reason::kUnrelatedFragment;
   }
+  if (has_token) limiter.record_started_datagram(datagram_hash, cache_time_);
   limiter.take_tokens(server, pair_hash, filters_in_use_, now_, cache_time_);
   return Reason::kFragment;
 }

@@ -35,6 +35,9 @@ class FlowAdmission {
   void record_first_fragment(const Packet& packet);
   /// Records that a first fragment was dropped, so that its later fragments would only occupy the server's memory.
   void record_dropped_datagram(const Packet& packet);
+  /// Returns whether an admitted first fragment must be dropped, because a later one of its datagram was. The remaining
+  /// ones are then dropped too. Call it before record_first_fragment, which lets the retransmission pass.
+  bool try_drop_incomplete_datagram(const Packet& packet);
   /// Scales the selected rate to this filter's share by demand, because a session's fragments all reach one filter.
   void raise_fragment_share(Candidate& candidate);
   Reason admit_later_fragment(Candidate& candidate);
@@ -89,7 +92,8 @@ class FlowAdmission {
   Reason admit_with_rank(const Candidate& candidate, Rank rank, bool has_answered_challenge = false);
   /// Returns whether an invalid first packet is left to admit_restricted_packet. Otherwise it counts as a valid one.
   bool restricts_invalid_packet(const Candidate& candidate) const;
-  /// Charges the packet to a sixteenth of its budget. A running flow also gets the tokens that every rank leaves.
+  /// Charges the packet to a sixteenth of its budget. A running flow also gets the tokens that every rank leaves, and
+  /// so does a possible client or reply from a reflector port while the load is below the budget.
   Reason admit_restricted_packet(Candidate& candidate, FlowCache::Evidence evidence);
   /// Returns whether the attempt passed without contention. Its provisional flow then has `flow_rank`.
   bool try_admit_unranked(Candidate& candidate, Rank flow_rank = Rank::kFirstAttempt);

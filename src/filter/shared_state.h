@@ -97,6 +97,7 @@ struct SharedState {
     fragment_cache.prefault_memory();
     allowed_fragments.prefault_memory();
     first_fragment_verdicts.prefault_memory();
+    incomplete_datagrams.prefault_memory();
     hinted_fragment_pairs.prefault_memory();
     unrelated_fragment_limiter.prefault_memory();
     unused_answers.prefault_memory();
@@ -130,6 +131,9 @@ struct SharedState {
   static_assert(rules::kRuleCountMax <= PairCache::kValueLimit);
   /// By FragmentCache::hash_fragment: whether this filter passed or dropped a datagram's first fragment.
   PairCache first_fragment_verdicts{size_t{1} << 14, FlowCache::to_time(std::chrono::seconds(1))};
+  /// By FragmentCache::hash_fragment: the datagrams that lost a fragment as unrelated. The lifetime ends before a
+  /// retry, which might reuse the identification.
+  PairCache incomplete_datagrams{size_t{1} << 14, FlowCache::kRetryAgeMin};
   /// The address pairs for which this filter has just sent a HintKind::kFirstFragment.
   PairCache hinted_fragment_pairs{size_t{1} << 12, FlowCache::to_time(std::chrono::seconds(1))};
   UnrelatedFragmentLimiter unrelated_fragment_limiter{flow_hash};

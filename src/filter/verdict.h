@@ -102,7 +102,9 @@ inline constexpr auto kReasons = std::to_array<ReasonText>({
     {"closed_port", "no service of the server has this port"},
     {"other_protocol", "the protocol is not TCP, UDP or ICMP, and no rule allows it"},
     {"invalid_tcp_flags", "no TCP stack sends this combination of flags"},
-    {"unrelated_fragment", "a later fragment from an unknown address, after a dropped first one or above the limits"},
+    {"unrelated_fragment",
+     "a later fragment from an unknown address, after a dropped first one or above the limits; or another fragment of "
+     "its datagram"},
     {"unrelated_icmp", "ICMP that is not a ping, a traceroute reply or an error about an admissible flow"},
     {"invalid_first_packet",
      "an unknown address does not start as the profile says or has a reflector's port, above a sixteenth of "

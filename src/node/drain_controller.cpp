@@ -64,6 +64,7 @@ void warn_unless_left(const RequestResult& result) {
 
 RequestResult DrainController::drain_node(bool is_forced) {
   const std::scoped_lock lock(mutex_);
+  is_stop_requested_ = false;
   RequestResult result = withdraw_from_routers(is_forced);
   if (withdrawal_time_ && !is_drained_) return_to_service();
   return result;
@@ -139,6 +140,7 @@ void DrainController::prepare_removal() {
 
 RequestResult DrainController::stop_node(const SpareCheck& is_spare) {
   const std::scoped_lock lock(mutex_);
+  is_stop_requested_ = true;
   RequestResult result = withdraw_from_routers(/*is_forced=*/false, is_spare);
   if (result.outcome != RequestOutcome::kSucceeded) return result;
   if (!result.message.empty()) spdlog::warn("after this stop, {}", result.message);
@@ -148,6 +150,8 @@ RequestResult DrainController::stop_node(const SpareCheck& is_spare) {
 
 void DrainController::stop_with_cluster() {
   const std::scoped_lock lock(mutex_);
+  if (node_.role == Role::kFilter && workers_.get_health(read_clock()) == replication::Health::kDegraded)
+    host_.submit_request(&Replica::announce_shutdown).wait_for(kClusterStopTimeout);
   workers_.set_withdrawn(true);
   bfd_.notify_health_change();
   host_.submit_request(&Replica::start_shutdown).wait_for(kClusterStopTimeout);
@@ -155,8 +159,10 @@ void DrainController::stop_with_cluster() {
 }
 
 std::future<RequestResult> DrainController::start_drain(bool is_forced) {
-  return host_.submit_request(
-      [is_forced](Replica& replica, RequestId request, Instant now) { replica.start_drain(request, is_forced, now); });
+  const auto start = is_stop_requested_ ? &Replica::start_stop : &Replica::start_drain;
+  return host_.submit_request([start, is_forced](Replica& replica, RequestId request, Instant now) {
+    (replica.*start)(request, is_forced, now);
+  });
 }
 
 RequestResult DrainController::request_approval(bool is_forced, IsolationAction isolation_action) {

@@ -99,6 +99,7 @@ class DrainController {
   bool is_forced_ = false;
   /// The count of session packets at the end of the drain.
   uint64_t drained_packet_count_ = 0;
+  bool is_stop_requested_ = false;  ///< The last withdrawal was for stop_node.
   bool is_stopped_ = false;
   Instant next_router_count_time_ = Instant::min();
 };

@@ -212,9 +212,15 @@ nlohmann::json Node::get_status() { return format_status(collect_report()); }
 void Node::add_report_endpoints() {
   const auto send_status = [this](const HttpRequest&, HttpResponse& response) { response.send_json(get_status()); };
   add_route("GET", "/v1/status", send_status);
-  add_monitor_route("/v1/status", send_status);
+  add_monitor_route("/v1/status", [this](const HttpRequest&, HttpResponse& response) {
+    nlohmann::json status = get_status();
+    remove_block_counters(status);
+    response.send_json(status);
+  });
   add_monitor_route("/metrics", [this](const HttpRequest&, HttpResponse& response) {
-    response.send(200, "text/plain; version=0.0.4; charset=utf-8", format_metrics(collect_report()));
+    NodeReport report = collect_report();
+    remove_block_counters(report);
+    response.send(200, "text/plain; version=0.0.4; charset=utf-8", format_metrics(report));
   });
 }
 

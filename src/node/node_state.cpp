@@ -99,4 +99,8 @@ void NodeState::on_upgrades(ByteView upgraded) {
   if (listener_ != nullptr) listener_->on_upgrades(upgraded);
 }
 
+void NodeState::on_class_changes(ByteView changed) {
+  if (listener_ != nullptr) listener_->on_class_changes(changed);
+}
+
 }  // namespace seawall

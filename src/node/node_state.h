@@ -38,6 +38,7 @@ class NodeState final : public WorkerContext, private SessionListener {
  private:
   void on_changes(ByteView added, ByteView removed) override;
   void on_upgrades(ByteView upgraded) override;
+  void on_class_changes(ByteView changed) override;
 
   ClusterDirectory directory_;
   ClusterConfig cluster_;

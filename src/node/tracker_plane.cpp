@@ -183,6 +183,8 @@ class TrackerPlane final : public PacketPlane, private SessionListener {
     if (const auto rules = context_.get_rules()) distribute_companions(upgraded, *rules);
   }
 
+  void on_class_changes(ByteView changed) override { history_.on_class_changes(changed); }
+
   /// Passes the companion sessions among `encoded_entries` to every worker.
   void distribute_companions(ByteView encoded_entries, const rules::RuleSet& rules) {
     if (!has_companion_profile(rules)) return;

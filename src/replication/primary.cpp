@@ -39,7 +39,7 @@ void Primary::advance_log(const SessionLimits* limits) {
   if (sequencer_.are_records_applied() && local_.summary.is_current) {
     rules_.decide(records);
     requests_.decide(records);
-    if (records.empty()) rules_.start_edits();
+    if (records.empty() && sequencer_.get_gate().is_view_witnessed()) rules_.start_edits();
     // A filter may run a set that was only accepted, so no recovery may give its number to another.
     if (!sequencer_.get_gate().is_view_witnessed()) {
       std::erase_if(records, [](const Record& record) { return std::holds_alternative<record::StoreRules>(record); });

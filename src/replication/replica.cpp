@@ -176,7 +176,17 @@ void Replica::force_recovery(RequestId request, Instant now) {
 
 void Replica::start_drain(RequestId request, bool is_forced, Instant now) {
   parts_->advance_to(now);
-  parts_->drain.start(request, is_forced);
+  parts_->drain.start(request, is_forced, /*is_stop=*/false);
+}
+
+void Replica::start_stop(RequestId request, bool is_forced, Instant now) {
+  parts_->advance_to(now);
+  parts_->drain.start(request, is_forced, /*is_stop=*/true);
+}
+
+void Replica::announce_shutdown(RequestId request, Instant now) {
+  parts_->advance_to(now);
+  parts_->drain.announce_shutdown(request);
 }
 
 void Replica::start_shutdown(RequestId request, Instant now) {

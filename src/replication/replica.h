@@ -91,7 +91,12 @@ class Replica {
 
   /// Step 1 of a graceful stop. It is refused if the stop would break the quorum or remove the last filter, unless
   /// `is_forced`. On success the lease is `down`, and a primary has handed over.
+  void start_stop(RequestId request, bool is_forced, Instant now);
+  /// The same for a process that keeps running, and so still counts for the insert quorum.
   void start_drain(RequestId request, bool is_forced, Instant now);
+  /// Precedes start_shutdown. If other filters may have withdrawn for this one's extra sessions, it keeps serving and
+  /// `request` completes once they have had the time to return. Otherwise `request` completes at once.
+  void announce_shutdown(RequestId request, Instant now);
   /// A forced step 1 for a process that must exit at once. Unless this node is already draining, nobody has decided
   /// that the routers can do without a filter, so a drained filter counts it as a failed replacement.
   void start_shutdown(RequestId request, Instant now);

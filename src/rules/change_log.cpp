@@ -128,6 +128,17 @@ bool ChangeLog::has_policy_record() const {
   return std::ranges::count(records, ChangeKind::kPolicy, &ChangeRecord::kind) != 0;
 }
 
+bool ChangeLog::has_abandoned_change(const ChangeLog& earlier) const {
+  if (earlier.records.empty()) return false;
+  const ChangeRecord& last = earlier.records.back();
+  // Records are evicted by kind, oldest first.
+  const auto is_older = [&](const ChangeRecord& record) {
+    return record.kind == last.kind && record.version < last.version;
+  };
+  return (last.version > complete_after_version || std::ranges::any_of(records, is_older)) &&
+         std::ranges::find(records, last) == records.end();
+}
+
 bool ChangeLog::may_have_change_after(uint64_t version, ChangeKind kind) const {
   const auto is_later = [&](const ChangeRecord& record) { return record.version > version && record.kind == kind; };
   return complete_after_version > version || std::ranges::any_of(records, is_later);

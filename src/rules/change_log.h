@@ -79,6 +79,8 @@ struct ChangeLog {
   /// Returns `hashes`, sorted, with all identities of each renamed server that has one among them.
   std::vector<uint64_t> expand_identities(std::vector<uint64_t> hashes) const;
   bool has_policy_record() const;
+  /// Returns whether `earlier`, the log of a lower version, records a change that never took effect by this log.
+  bool has_abandoned_change(const ChangeLog& earlier) const;
   bool may_have_change_after(uint64_t version, ChangeKind kind) const;
   /// Returns whether the lists still have every removal since `version`, whose log was `earlier`.
   bool has_all_removals_after(uint64_t version, const ChangeLog& earlier) const;

@@ -10,7 +10,7 @@ namespace seawall::rules {
 
 // The codec finds these by argument-dependent lookup, which an unnamed namespace would prevent.
 static bool is_known(ServerChoice value) { return value <= ServerChoice::kReplace; }
-static bool is_known(ChangeStatus value) { return value <= ChangeStatus::kUnknown; }
+static bool is_known(ChangeStatus value) { return value <= ChangeStatus::kCheckOutdated; }
 
 static void visit_fields(auto& codec, Is<Push> auto& push) {
   codec(push.encoded_spec, push.server_choice, push.is_rollback, push.undone_policy_version, push.encoded_log,
@@ -29,9 +29,12 @@ static void visit_fields(auto& codec, Is<Block> auto& block) {
 static void visit_fields(auto& codec, Is<Unblock> auto& unblock) { codec(unblock.source, unblock.server); }
 static void visit_fields(auto& codec, Is<SetMode> auto& setting) { codec(setting.server, setting.mode); }
 static void visit_fields(auto& /*codec*/, Is<RemoveExpiredRules> auto& /*operation*/) {}
+static void visit_fields(auto& codec, Is<SessionCheck> auto& check) {
+  codec(check.version, check.dependency_hash, check.hazards);
+}
 static void visit_fields(auto& codec, Is<ChangeRequest> auto& request) {
   codec(request.id, request.known_version, request.author, request.expected_version, request.is_confirmed,
-        request.operation, request.has_format1_node);
+        request.operation, request.has_format1_node, request.session_check);
 }
 static void visit_fields(auto& codec, Is<ChangeResult> auto& result) {
   codec(result.status, result.error, result.version, result.server_count, result.is_repeated, result.notes,

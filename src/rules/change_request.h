@@ -56,6 +56,13 @@ struct RemoveExpiredRules {};
 
 using Operation = std::variant<Push, ServerEdit, Block, Unblock, SetMode, RemoveExpiredRules>;
 
+/// The result of a node's check of a request against its sessions.
+struct SessionCheck {
+  uint64_t version = 0;                     ///< The active set, to which the node applied the request.
+  std::optional<uint64_t> dependency_hash;  ///< From the ChangeResult of that attempt.
+  std::vector<std::string> hazards;         ///< They refuse the request, unless an earlier copy was applied.
+};
+
 struct ChangeRequest {
   /// A repeated request has the same id, and takes effect once. Below 2^63.
   uint64_t id = 0;
@@ -66,14 +73,16 @@ struct ChangeRequest {
   bool is_confirmed = false;  ///< Apply it whatever its hazards.
   Operation operation;
   bool has_format1_node = false;  ///< A set of format 1 must keep that format.
+  std::optional<SessionCheck> session_check;
 };
 
 enum class ChangeStatus : uint8_t {
   kApplied,
   kUnchanged,
   kInvalid,
-  kRefused,  ///< Its version is stale or unexpected, or it has hazards and is not confirmed.
-  kUnknown,  ///< The change log is too short to tell whether an earlier copy was applied.
+  kRefused,        ///< Its version is stale or unexpected, or it has hazards and is not confirmed.
+  kUnknown,        ///< The change log is too short to tell whether an earlier copy was applied.
+  kCheckOutdated,  ///< Not applied, because a later change may have altered the result of its SessionCheck.
 };
 
 struct ChangeResult {
@@ -86,6 +95,8 @@ struct ChangeResult {
   std::vector<std::string> hazards;  ///< Effects that need confirmation.
   /// Of a repeated rollback: the version that its first copy restored.
   std::optional<uint64_t> restored_version;
+  /// Of the servers that determine the effect on sessions. Set only by a change that is applied now, and not encoded.
+  std::optional<uint64_t> dependency_hash;
 };
 
 uint64_t draw_request_id();

@@ -90,6 +90,18 @@ void count_effects(unsigned effects, const SessionKey& key, Impact& impact) {
 
 }  // namespace
 
+bool may_restrict_sessions(const ServerLimits& old_limits, const ServerLimits& new_limits) {
+  // `session_cap` also selects whether the caps of a profile apply.
+  return old_limits.session_cap != new_limits.session_cap ||
+         (old_limits.flows_per_second > 0 && new_limits.flows_per_second == 0) ||
+         is_cap_tightened(old_limits, new_limits, ProofLevel::kWeak) ||
+         is_cap_tightened(old_limits, new_limits, ProofLevel::kStrong);
+}
+
+bool may_restrict_sessions(const Profile& old_profile, const Profile& new_profile) {
+  return is_profile_cap_tightened(&old_profile, new_profile);
+}
+
 Match keep_tuple_conditions(const Match& match) {
   return {match.source, match.destination, match.protocols, match.source_ports, match.destination_ports};
 }

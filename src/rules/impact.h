@@ -117,4 +117,8 @@ class ImpactAnalyzer {
   Side new_;
 };
 
+/// Each returns whether the change can tighten the cap of a session, or close its port to new flows.
+bool may_restrict_sessions(const ServerLimits& old_limits, const ServerLimits& new_limits);
+bool may_restrict_sessions(const Profile& old_profile, const Profile& new_profile);
+
 }  // namespace seawall::rules

@@ -16,7 +16,7 @@ constexpr uint8_t kAnyProtocol = 0;
 
 std::string make_block_name(const Prefix& source, const std::optional<OverrideTarget>& target, uint8_t protocol) {
   const bool is_host = source.get_last_address() == source.address;
-  std::string name = "timed-block-" + (is_host ? to_string(source.address) : to_string(source));
+  std::string name = std::string(kBlockNamePrefix) + (is_host ? to_string(source.address) : to_string(source));
   std::ranges::replace(name, ':', '.');
   std::ranges::replace(name, '/', '_');
   // Two IPv6 addresses do not fit into a name.

@@ -10,6 +10,9 @@
 
 namespace seawall::rules {
 
+/// The name of a timed block continues with its source address.
+inline constexpr std::string_view kBlockNamePrefix = "timed-block-";
+
 struct OverrideTarget {
   Address address;
   std::string description;

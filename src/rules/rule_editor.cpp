@@ -9,6 +9,7 @@
 #include "rules/compile_matcher.h"
 #include "rules/diff.h"
 #include "rules/hazards.h"
+#include "rules/impact.h"
 #include "rules/overrides.h"
 #include "rules/push_merge.h"
 #include "rules/syntax.h"
@@ -23,7 +24,94 @@ class Refusal : public Error {
   using Error::Error;
 };
 
+class OutdatedCheck : public Error {
+ public:
+  using Error::Error;
+};
+
 constexpr std::string_view kRollbackSummaryPrefix = "rollback to ";
+constexpr std::string_view kMultiServerSummaryPrefix = "servers: ";
+
+uint64_t hash_servers(std::span<const Server> servers) {
+  uint64_t hash = 0;
+  for (const Server& server : servers) hash += hash_item(server);
+  return hash;
+}
+
+/// Returns the sorted names of the limit sets or profiles whose change may restrict sessions.
+std::vector<std::string> list_restricted_names(const auto& old_items, const auto& new_items) {
+  std::vector<std::string> names;
+  for (const auto& [name, old_item] : old_items) {
+    const auto new_item = new_items.find(name);
+    if (new_item != new_items.end() && may_restrict_sessions(old_item, new_item->second)) names.push_back(name);
+  }
+  return names;
+}
+
+/// Returns the prefixes in which the listed servers determine how a push of `merged` affects sessions.
+std::vector<Prefix> list_push_dependencies(const Spec& current, const Spec& merged) {
+  const auto limits_names = list_restricted_names(current.limits, merged.limits);
+  const auto profile_names = list_restricted_names(current.profiles, merged.profiles);
+  const auto is_restricted = [&](const Policy& policy) {
+    return std::ranges::binary_search(limits_names, policy.limits_name) ||
+           std::ranges::any_of(policy.services, [&](const Service& service) {
+             return std::ranges::binary_search(profile_names, service.profile_name);
+           });
+  };
+  std::vector<Prefix> prefixes;
+  for (const Server& server : current.servers) {
+    if (is_restricted(server.policy)) prefixes.push_back(make_host_prefix(server.address));
+  }
+  const auto add_differences = [&](const Spec& spec, const Spec& other) {
+    for (const ProtectedPrefix& entry : spec.protected_prefixes) {
+      const auto match = std::ranges::lower_bound(other.protected_prefixes, entry.prefix, {}, &ProtectedPrefix::prefix);
+      if (match == other.protected_prefixes.end() || *match != entry || is_restricted(entry.policy))
+        prefixes.push_back(entry.prefix);
+    }
+    for (const ServerMode& mode : spec.modes) {
+      const auto match = std::ranges::lower_bound(other.modes, mode.address, {}, &ServerMode::address);
+      if (match == other.modes.end() || *match != mode) prefixes.push_back(make_host_prefix(mode.address));
+    }
+    for (const Server& server : list_missing_servers(spec.servers, other))
+      prefixes.push_back(make_host_prefix(server.address));
+  };
+  add_differences(current, merged);
+  add_differences(merged, current);
+  return prefixes;
+}
+
+/// Returns the hash of the servers of `current` that determine how a push of `merged` affects sessions.
+uint64_t hash_push_dependencies(const Spec& current, const Spec& merged) {
+  const auto is_changed_list = [&](const std::string& name) {
+    return !merged.lists.contains(name) || merged.lists.at(name) != current.lists.at(name);
+  };
+  std::vector<Prefix> prefixes = list_push_dependencies(current, merged);
+  for (const Rule& rule : current.rules) {
+    // An allow rule overrides the closed ports of the servers at its destination.
+    if (rule.action != Action::kAllow) continue;
+    const AddressMatch& destination = rule.match.destination;
+    if (std::ranges::find(merged.rules, rule) != merged.rules.end() &&
+        std::ranges::none_of(rule.match.source.list_names, is_changed_list) &&
+        std::ranges::none_of(destination.list_names, is_changed_list)) {
+      continue;
+    }
+    if (destination.prefixes.empty() || !destination.list_names.empty()) return hash_servers(current.servers);
+    std::ranges::copy(destination.prefixes, std::back_inserter(prefixes));
+  }
+  sort_unique(prefixes);
+  uint64_t hash = 0;
+  for (const Prefix& prefix : prefixes) {
+    const auto first = std::ranges::lower_bound(current.servers, prefix.address, {}, &Server::address);
+    for (const Server& server : std::span(first, current.servers.end())) {
+      if (prefix.contains(server.address)) {
+        hash += hash_item(server);
+      } else if (prefix.address.is_ipv4() || !server.address.is_ipv4()) {  // IPv4 sorts between IPv6 addresses.
+        break;
+      }
+    }
+  }
+  return hash;
+}
 
 std::optional<uint64_t> find_restored_version(std::string_view summary) {
   if (!summary.starts_with(kRollbackSummaryPrefix)) return std::nullopt;
@@ -109,6 +197,13 @@ void keep_shipped_profiles(const Spec& current, Spec& merged) {
   }
 }
 
+/// Returns `rules` with the timed blocks of edits last, sorted by name. No file determines their indexes.
+std::vector<Rule> sort_edited_blocks(std::vector<Rule> rules) {
+  const auto is_from_file = [](const Rule& rule) { return !rule.origin.is_edit || !is_timed_block(rule); };
+  std::ranges::sort(std::ranges::stable_partition(rules, is_from_file), {}, &Rule::name);
+  return rules;
+}
+
 /// Joins the first few of `phrases`, which stand for `total_count`.
 std::string summarize_phrases(std::span<const std::string> phrases, size_t total_count) {
   const auto listed = phrases.first(std::min<size_t>(phrases.size(), 3));
@@ -125,13 +220,15 @@ std::string summarize_changes(const std::vector<Change>& changes) {
   return changes.empty() ? "no change" : summarize_phrases(phrases, changes.size());
 }
 
-std::string summarize_plan(const ServerEditPlan& plan) {
+/// With `is_checked`, the summary starts with kMultiServerSummaryPrefix even if only one server changes.
+std::string summarize_plan(const ServerEditPlan& plan, bool is_checked) {
   if (plan.added_count + plan.changed_count + plan.removed_count > 1) {
-    return fmt::format("servers: {} added, {} changed, {} removed", plan.added_count, plan.changed_count,
-                       plan.removed_count);
+    return fmt::format("{}{} added, {} changed, {} removed", kMultiServerSummaryPrefix, plan.added_count,
+                       plan.changed_count, plan.removed_count);
   }
   const char* verb = plan.added_count != 0 ? "added" : (plan.changed_count != 0 ? "changed" : "removed");
-  return fmt::format("{} server {}", verb, to_string(plan.servers_by_address.begin()->first));
+  return fmt::format("{}{} server {}", is_checked ? kMultiServerSummaryPrefix : "", verb,
+                     to_string(plan.servers_by_address.begin()->first));
 }
 
 }  // namespace
@@ -174,8 +271,13 @@ ChangeResult RuleEditor::apply_in_any_format(const ChangeRequest& request, int64
       throw Refusal("version {} was expected, but version {} is the newest; see `seawall rules history`",
                     request.expected_version.value_or(0), spec_.version);
     }
+    if (request.session_check && !request.session_check->hazards.empty()) {
+      throw Refusal("{}", describe_hazards(request.session_check->hazards));
+    }
     if (spec_.version >= kVersionMax) throw Error("version {} is the highest possible", spec_.version);
     std::visit([&](const auto& operation) { this->apply_operation(operation, attempt); }, request.operation);
+  } catch (const OutdatedCheck& error) {
+    return {ChangeStatus::kCheckOutdated, error.what()};
   } catch (const Refusal& refusal) {
     return {ChangeStatus::kRefused, refusal.what()};
   } catch (const Error& error) {
@@ -196,6 +298,23 @@ void RuleEditor::Attempt::require_confirmation() const {
   if (!request.is_confirmed && !result.hazards.empty()) throw Refusal("{}", describe_hazards(result.hazards));
 }
 
+void RuleEditor::require_current_check(Attempt& attempt, uint64_t dependency_hash) const {
+  dependency_hash >>= 1;  // The codec accepts numbers below 2^63.
+  attempt.result.dependency_hash = dependency_hash;
+  const std::optional<SessionCheck>& check = attempt.request.session_check;
+  if (!check || check->version == spec_.version) return;
+  // The sessions of an edit of one server are not counted, so a stream of such edits outdates no check.
+  const auto is_later_multi_server_edit = [version = check->version](const ChangeRecord& record) {
+    return record.version > version && record.summary.starts_with(kMultiServerSummaryPrefix);
+  };
+  if (!check->dependency_hash || log_.policy_version > check->version ||
+      (check->dependency_hash != dependency_hash && (log_.complete_after_version > check->version ||
+                                                     std::ranges::any_of(log_.records, is_later_multi_server_edit)))) {
+    throw OutdatedCheck("the sessions were checked against version {}, but version {} is the newest", check->version,
+                        spec_.version);
+  }
+}
+
 void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
   if (push.undone_policy_version.value_or(log_.policy_version) != log_.policy_version) {
     throw Refusal("version {} changed the policy during the rollback; see `seawall rules history`",
@@ -213,6 +332,7 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
   Spec merged = merge_push(spec_, log_, std::move(file), push, attempt.result.notes);
   const bool is_stale = !push.is_rollback && file_version <= log_.policy_version;
   if (is_stale) keep_shipped_profiles(spec_, merged);
+  if (is_stale && sort_edited_blocks(merged.rules) == sort_edited_blocks(spec_.rules)) merged.rules = spec_.rules;
   if (is_stale && file_version == log_.file_version && merged == spec_) {
     const auto is_edited = [](const Server& server) { return server.origin.is_edit; };
     if (std::ranges::equal(merged.servers, spec_.servers, {}, is_edited, is_edited)) return;
@@ -233,6 +353,7 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
     add_unrecorded_edit_hazard("overwrite", list_missing_servers(spec_.servers, merged), attempt.result.hazards);
   }
   attempt.require_confirmation();
+  require_current_check(attempt, hash_push_dependencies(spec_, merged));
 
   const bool undoes_edit = has_overwritten_edit(spec_, merged) || has_restored_item(spec_, merged, log_);
   // The edits that the restored version had recorded are in effect again.
@@ -273,6 +394,10 @@ void RuleEditor::apply_operation(const ServerEdit& edit, Attempt& attempt) {
   if (plan.servers_by_address.empty()) return;
   if (auto hazard = find_removal_hazard(plan.removed_count, spec_.servers.size())) attempt.result.hazards = {*hazard};
   attempt.require_confirmation();
+  uint64_t dependency_hash = 0;
+  for (const auto& [address, servers] : plan.servers_by_address)
+    dependency_hash += hash_servers(find_servers(spec_, address));
+  require_current_check(attempt, dependency_hash);
 
   const auto newly_shared_count = std::ranges::count_if(plan.servers_by_address, [&](const auto& entry) {
     return entry.second.size() > 1 && find_servers(spec_, entry.first).size() == 1;
@@ -282,7 +407,7 @@ void RuleEditor::apply_operation(const ServerEdit& edit, Attempt& attempt) {
         fmt::format("Addresses that are now shared, because the names and ports differ: {}", newly_shared_count));
   }
   attempt.record.kind = ChangeKind::kServers;
-  attempt.record.summary = summarize_plan(plan);
+  attempt.record.summary = summarize_plan(plan, needs_session_check(attempt.request.operation));
   if (is_large_share(plan.replaced_servers.size(), spec_.servers.size())) log_.bulk_version = attempt.record.version;
   for (const Server& server : plan.replaced_servers) {
     record_replaced_server(server, plan.servers_by_address.at(server.address), log_);
@@ -304,6 +429,7 @@ void RuleEditor::apply_operation(const Block& block, Attempt& attempt) {
     if (auto hazard = find_rule_hazard(spec_, rule)) attempt.result.hazards.push_back(*hazard);
   }
   attempt.require_confirmation();
+  require_current_check(attempt, target ? hash_servers(find_servers(spec_, target->address)) : 0);
   put_timed_blocks(rules);
   // The name and the address of an unshared server give the same block under two rule names.
   remove_rules([&](const Rule& rule) {
@@ -442,6 +568,19 @@ std::optional<std::string> RuleEditor::remove_rules(const std::function<bool(con
   }
   std::erase_if(spec_.rules, is_removed);
   return names.empty() ? std::nullopt : std::optional(summarize_phrases(names, names.size()));
+}
+
+bool needs_session_check(const Operation& operation) {
+  if (const auto* edit = std::get_if<ServerEdit>(&operation)) {
+    const bool replaces_one_server =
+        edit->added_servers.size() == 1 &&
+        edit->removed_servers == std::vector{to_string(edit->added_servers.front().address)};
+    return edit->removes_all_others ||
+           (edit->added_servers.size() + edit->removed_servers.size() > 1 && !replaces_one_server);
+  }
+  const auto* block = std::get_if<Block>(&operation);
+  return std::holds_alternative<Push>(operation) ||
+         (block != nullptr && block->source != make_host_prefix(block->source.address));
 }
 
 void require_spare_versions(uint64_t file_version, uint64_t newest_version) {

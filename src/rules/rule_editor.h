@@ -48,6 +48,8 @@ class RuleEditor {
   };
 
   ChangeResult apply_in_any_format(const ChangeRequest& request, int64_t now);
+  /// Sets the result's `dependency_hash`. Throws if a change after the request's SessionCheck has outdated that check.
+  void require_current_check(Attempt& attempt, uint64_t dependency_hash) const;
 
   // Each throws before it changes anything.
   void apply_operation(const Push& push, Attempt& attempt);
@@ -69,6 +71,9 @@ class RuleEditor {
   Spec spec_;
   ChangeLog log_;
 };
+
+/// An edit of one server, a block of one address and a server's mode name exactly what they affect.
+bool needs_session_check(const Operation& operation);
 
 /// Throws an Error if a file skips to a version above 2^52, so that the numbers that are exact in JSON never run out.
 void require_spare_versions(uint64_t file_version, uint64_t newest_version);

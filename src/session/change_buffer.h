@@ -17,9 +17,11 @@ class ChangeBuffer {
   void record_added(const PackedEntry& entry) { append_entry(added_, entry); }
   void record_removed(const PackedEntry& entry) { append_entry(removed_, entry); }
   void record_upgraded(const PackedEntry& entry) { append_entry(upgraded_, entry); }
+  void record_class_change(const PackedEntry& entry) { append_entry(class_changes_, entry); }
   void flush_changes() {
     if (added_.size + removed_.size != 0) listener_->on_changes(added_.take_entries(), removed_.take_entries());
     if (upgraded_.size != 0) listener_->on_upgrades(upgraded_.take_entries());
+    if (class_changes_.size != 0) listener_->on_class_changes(class_changes_.take_entries());
   }
 
  private:
@@ -40,6 +42,7 @@ class ChangeBuffer {
   EntryList added_;
   EntryList removed_;
   EntryList upgraded_;
+  EntryList class_changes_;
 };
 
 }  // namespace seawall

@@ -32,7 +32,8 @@ SessionTable::Implementation::Implementation(const TableOptions& table_options)
       slots(compute_bucket_count(options.max_sessions), options.allocator, options.committer),
       dirty_buckets(slots.get_bucket_count()),
       marked_hit_periods(slots.get_bucket_count() * SlotArray::kSlotsPerBucket),
-      checksums((slots.get_bucket_count() + buckets_per_partition - 1) / buckets_per_partition) {}
+      checksums((slots.get_bucket_count() + buckets_per_partition - 1) / buckets_per_partition),
+      local_counts(checksums.size()) {}
 
 ExpiryClock SessionTable::Implementation::load_clock() const {
   ExpiryClock loaded{{published_clock[0].load(std::memory_order_acquire)}};

@@ -24,6 +24,10 @@ struct ObserverMode {
   int32_t margin_ticks = 2;
   /// Every hit sets the dirty bit: the node has not been a current member within the last second.
   bool mark_all = false;
+  /// One bit for each timeout class whose timeout has passed since the packets arrived. Their hits set the dirty bit,
+  /// but store no hit period: they refresh a live session, and restore none that the cluster has expired.
+  uint8_t outdated_classes = 0;
+  static_assert(kTimeoutClassCount <= 8);
 };
 
 /// The result of a look-up. It converts to true if the session is live, dirty or unconfirmed.
@@ -80,6 +84,8 @@ class SessionListener {
   virtual void on_changes(ByteView added, ByteView removed) = 0;
   /// `upgraded` holds the encoded entries of existing sessions whose proof has become strong.
   virtual void on_upgrades(ByteView /*upgraded*/) {}
+  /// `changed` holds the encoded entries of existing sessions that have got another timeout class.
+  virtual void on_class_changes(ByteView /*changed*/) {}
 };
 
 /// Names the meaning of the memory that a table and its address index take from an allocator.
@@ -153,8 +159,10 @@ class SessionTable {
   /// Takes over the entries that an earlier table with the same options left in the allocator's memory, without their
   /// dirty bits, if those that are live under `clock` have `expected_digest` and the overflow counts match the slots.
   /// Otherwise changes nothing and returns false: the caller must then zero the memory. No other thread may use the
-  /// table meanwhile.
+  /// table meanwhile. Of the entries outside the replicated table, the dirty, unexpired ones stay, and stay dirty.
   bool adopt_memory(const ExpiryClock& clock, uint64_t expected_digest, const ParallelRunner& run_parallel);
+  /// Returns true if an entry is outside the replicated table.
+  bool has_local_entries() const;
   /// Advances the clock; expiry costs O(1) per tick. Horizons must not decrease unless the table is empty, or
   /// since reset_for_reload. A clock more than kTickSpanMax ahead needs that reset too.
   void set_clock(const ExpiryClock& clock);

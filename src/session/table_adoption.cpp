@@ -52,11 +52,17 @@ uint64_t scan_partition(const Implementation& table, size_t partition_index, con
   return checksum;
 }
 
-/// Leaves only what the log has replicated.
+/// Leaves only what the log has replicated, and the unexpired extra sessions, of which no other node may have a copy.
 void forget_observations(Implementation& table, const std::vector<Slot*>& dirty_slots) {
   for (Slot* slot : dirty_slots) {
-    slot->state.fetch_and(~SlotState::kDirty);
-    const PackedEntry entry = table.slots.read(*slot);
+    PackedEntry entry = table.slots.read(*slot);
+    if (entry.state.has(SlotState::kLocalOnly)) ++table.get_local_count(*slot);
+    const bool is_extra = entry.state.has(SlotState::kLocalOnly) && entry.state.has(SlotState::kDirty);
+    if (is_extra && !entry.state.is_expired(table.clock) && table.find(entry).slot == slot) {
+      table.set_dirty_bit(*slot);
+      continue;
+    }
+    entry.state.bits = slot->state &= ~SlotState::kDirty;
     if (!entry.state.is_live(table.clock)) table.try_reclaim(*slot, entry, entry.hash_key(table.hash));
   }
 }
@@ -108,6 +114,10 @@ bool SessionTable::adopt_memory(const ExpiryClock& clock, uint64_t expected_dige
   table.slots.restore_ipv6_allocation(is_ipv6_index_used);
   for (const Shard& shard : shards) forget_observations(table, shard.dirty_slots);
   return true;
+}
+
+bool SessionTable::has_local_entries() const {
+  return std::ranges::any_of(implementation_->local_counts, [](size_t count) { return count != 0; });
 }
 
 }  // namespace seawall

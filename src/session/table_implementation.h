@@ -66,6 +66,7 @@ class SessionTable::Implementation {
   void publish_clock(const ExpiryClock& new_clock);
   SlotArray::Match find(const PackedEntry& key) const { return slots.find(key, key.hash_key(hash)); }
   uint64_t& get_checksum(const Slot& slot) { return checksums[slots.get_bucket_index(slot) >> partition_shift]; }
+  size_t& get_local_count(const Slot& slot) { return local_counts[slots.get_bucket_index(slot) >> partition_shift]; }
 
   /// Stores `entry`, whose key must be absent. The digest is the caller's to update.
   [[gnu::always_inline]] Slot& insert(const PackedEntry& entry, uint64_t key_hash) {
@@ -74,6 +75,7 @@ class SessionTable::Implementation {
     low_ports.add_entry(LowPortIndex::get_cell(entry));
     slots.occupy(*slot, entry, key_hash);
     get_checksum(*slot) += compute_digest_term(key_hash, entry.state);
+    if (entry.state.has(SlotState::kLocalOnly)) ++get_local_count(*slot);
     if (options.count_servers || options.listener != nullptr) announce_entry(PackedEntry(entry));
     return *slot;
   }
@@ -87,6 +89,9 @@ class SessionTable::Implementation {
     slot.state.fetch_or(SlotState::kDirty);
     dirty_buckets.mark(slots.get_bucket_index(slot));
   }
+  void set_local_only_bit(Slot& slot) {
+    if (!SlotState{slot.state.fetch_or(SlotState::kLocalOnly)}.has(SlotState::kLocalOnly)) ++get_local_count(slot);
+  }
   void announce_entry(const PackedEntry& entry);
   /// Removes the expired `entry` from `slot` unless it has become dirty.
   bool try_reclaim(Slot& slot, const PackedEntry& entry, uint64_t key_hash);
@@ -99,8 +104,8 @@ class SessionTable::Implementation {
   }
   /// Reclaims an expired slot, unless it is dirty.
   void retire_slot(Slot& slot, const PackedEntry& entry, uint64_t key_hash);
-  /// Returns false, and repairs the partition, if its recomputed `checksum` is wrong.
-  bool compare_checksum(size_t partition_index, uint64_t checksum);
+  /// Returns false, and repairs the partition, if its recomputed `checksum` or `local_count` is wrong.
+  bool compare_checksum(size_t partition_index, uint64_t checksum, size_t local_count);
   void repair_partition(size_t partition_index);
 
   // Read by every thread.
@@ -124,6 +129,8 @@ class SessionTable::Implementation {
   LiveDigest digest;
   /// Per partition, the sum of the digest terms of all occupied slots, expired ones too.
   std::vector<uint64_t> checksums;
+  /// Per partition, the number of entries with kLocalOnly. The checksum omits that bit, but snapshots depend on it.
+  std::vector<size_t> local_counts;
   std::vector<size_t> suspect_partition_indexes;
   ServerCounter server_counter;
   CountObserver count_observer;

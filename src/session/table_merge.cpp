@@ -52,6 +52,7 @@ PairLevel get_pair_level(SlotState state) {
     table.set_dirty_bit(*match.slot);  // The unconfirmed value may have covered hits that the merged one does not.
   }
   table.get_checksum(*match.slot) += compute_digest_term(key_hash, winner) - compute_digest_term(key_hash, stored);
+  if (stored.has(SlotState::kLocalOnly)) --table.get_local_count(*match.slot);
   const PackedEntry previous{stored, entry.addresses};
   if (stored.get_proof() != winner.get_proof()) {
     table.count_for_server(entry, 1);
@@ -61,6 +62,8 @@ PairLevel get_pair_level(SlotState state) {
   if (table.options.listener != nullptr && !Implementation::is_visible(stored, clock)) {
     table.changes.record_removed(previous);
     table.changes.record_added(entry);
+  } else if (stored.get_timeout_class() != winner.get_timeout_class()) [[unlikely]] {
+    table.changes.record_class_change(entry);
   }
   return true;
 }

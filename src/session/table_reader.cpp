@@ -80,7 +80,9 @@ void SessionTable::observe_hashed(std::span<const HashedKey> keys, ObserverMode 
         const SlotState state = match.state;
         if (!Implementation::is_covered(state, clock, margin_ticks)) [[unlikely]] {
           if (!Implementation::is_visible(state, clock)) return;
-          if (mode.mark_all) store_hit_period(table, *match.slot);
+          if (mode.mark_all && (mode.outdated_classes & (1U << state.get_timeout_class())) == 0) {
+            store_hit_period(table, *match.slot);
+          }
           if (!state.has(SlotState::kDirty)) set_dirty_bit(table.slots, table.dirty_buckets, match);
         }
         hits[index] = {state.get_proof(), state.get_timeout_class()};

@@ -19,23 +19,27 @@ SlotState convert_tick(SlotState state, const ExpiryClock& old_clock, const Expi
 void reset_partition(Implementation& table, size_t partition_index, const ExpiryClock& clock, bool restarts_timeouts) {
   uint64_t checksum = 0;
   uint64_t checksum_change = 0;
+  size_t local_count = 0;
   table.expired_slots.clear();
   table.visit_entries(partition_index, [&](Slot& slot, const PackedEntry& entry) {
     const uint64_t key_hash = entry.hash_key(table.hash);
     const uint64_t term = compute_digest_term(key_hash, entry.state);
     checksum += term;
     if (!Implementation::is_visible(entry.state, table.clock)) return table.expired_slots.push_back(&slot);
+    ++local_count;
     const SlotState local{convert_tick(entry.state, table.clock, clock, restarts_timeouts).bits |
                           SlotState::kLocalOnly};
     if (local.bits == entry.state.bits) return;
     slot.state.fetch_xor(local.bits ^ entry.state.bits);  // Keeps a dirty bit that a reader sets meanwhile.
     checksum_change += compute_digest_term(key_hash, local) - term;
   });
-  if (table.compare_checksum(partition_index, checksum)) table.checksums[partition_index] += checksum_change;
+  table.local_counts[partition_index] = local_count;
+  if (table.compare_checksum(partition_index, checksum, local_count))
+    table.checksums[partition_index] += checksum_change;
   for (Slot* slot : table.expired_slots) {
     const PackedEntry entry = table.slots.read(*slot);
     if (entry.state.is_empty() || table.try_reclaim(*slot, entry, entry.hash_key(table.hash))) continue;
-    slot->state.fetch_or(SlotState::kLocalOnly);
+    table.set_local_only_bit(*slot);
   }
 }
 

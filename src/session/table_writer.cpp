@@ -20,6 +20,7 @@ bool SessionTable::Implementation::try_reclaim(Slot& slot, const PackedEntry& en
   if (entry.state.has(SlotState::kDirty) || !slots.try_vacate(slot, entry.state, key_hash)) return false;
   low_ports.remove_entry(LowPortIndex::get_cell(entry));
   get_checksum(slot) -= compute_digest_term(key_hash, entry.state);
+  if (entry.state.has(SlotState::kLocalOnly)) --get_local_count(slot);
   count_for_server(entry, -1);
   changes.record_removed(entry);
   return true;

@@ -1,5 +1,7 @@
 #include "storage/history_query.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
 #include "session/entry_codec.h"
@@ -9,6 +11,10 @@ namespace {
 
 /// A running tracker samples the clock every 1 to 1.1 s, and a tick lasts at least 250 ms.
 constexpr int32_t kSampleTickStepMax = 5;
+/// A member reports a hit by the next tick, and a tick can end within the block of an event.
+constexpr int32_t kAbsenceMarginTicks = 2;
+/// A change of class sets `active_until` at most a whole timeout plus this many ticks ahead.
+constexpr int32_t kClassChangeMarginTicks = 16;
 
 /// A packet extends `active_until` by 2 ticks plus at most half of `timeout_ticks`.
 Tick compute_earliest_packet_tick(Tick active_until, int32_t timeout_ticks) {
@@ -23,6 +29,45 @@ bool is_end_of_gap(const SiteEvent& event) { return event.kind == "verified"; }
 template <typename Predicate>
 std::vector<HistoryQuery::ClockSample>::const_iterator HistoryQuery::find_sample(Predicate is_reached) const {
   return std::ranges::partition_point(samples_, [&](const ClockSample& sample) { return !is_reached(sample.clock); });
+}
+
+void HistoryQuery::update_absences(const HistoryBlock& block) {
+  for (const SiteEvent& event : block.events) {
+    if (!event.kind.starts_with("member_")) continue;
+    const std::string name = event.description.substr(0, event.description.find(' '));
+    if (event.kind != "member_joined") {
+      absence_starts_[name] = block.clock.tick;
+    } else if (const auto start = absence_starts_.extract(name)) {
+      absences_.push_back({start.mapped(), block.clock.tick});
+    }
+  }
+}
+
+Tick HistoryQuery::include_absences(Tick earliest, Tick latest) const {
+  Tick first = earliest;
+  const auto begin = std::ranges::partition_point(
+      absences_, [&](const MemberAbsence& absence) { return absence.end + kAbsenceMarginTicks < earliest; });
+  for (auto absence = begin; absence != absences_.end() && absence->end <= latest; ++absence) {
+    first = std::min(first, absence->start - kAbsenceMarginTicks);
+  }
+  return first;
+}
+
+void HistoryQuery::add_event(const SiteEvent& event, Tick tick) {
+  if (event.kind != kTimeoutClassesChanged) return events_.push_back(event);
+  const std::vector<std::string> services = absl::StrSplit(event.description, ' ', absl::SkipEmpty());
+  if (services.empty()) class_changes_[""] = {event.time, tick};
+  for (const std::string& service : services) class_changes_[service] = {event.time, tick};
+}
+
+bool HistoryQuery::may_have_changed_class(const SessionEntry& entry, std::optional<WallTime> start) const {
+  if (class_changes_.empty()) return false;
+  const Tick earliest = entry.value.active_until - longest_timeout_ticks_ - kClassChangeMarginTicks;
+  const auto has_change = [&](const std::string& service) {
+    const auto change = class_changes_.find(service);
+    return change != class_changes_.end() && change->second.time >= start && change->second.tick >= earliest;
+  };
+  return has_change("") || has_change(to_string(Endpoint{entry.key.server, entry.key.server_port}));
 }
 
 void HistoryQuery::update_gaps(const HistoryBlock& block) {
@@ -53,17 +98,22 @@ void HistoryQuery::add_block(const HistoryBlock& block) {
     // The site started afresh.
     samples_.clear();
     earlier_timeouts_.clear();
+    absence_starts_.clear();
+    absences_.clear();
+    class_changes_.clear();
   }
+  update_absences(block);
   if (!samples_.empty() && block.timeouts != timeouts_) earlier_timeouts_.emplace_back(timeouts_, block.clock.tick);
   if (samples_.empty() || samples_.back().clock != block.clock) samples_.push_back({block.time, block.clock});
   timeouts_ = block.timeouts;
-  events_.insert(events_.end(), block.events.begin(), block.events.end());
+  longest_timeout_ticks_ = std::max(longest_timeout_ticks_, std::ranges::max(timeouts_));
+  for (const SiteEvent& event : block.events) add_event(event, block.clock.tick);
 
   // Ends come first: a block may have both the end of a session and the start of the next on its tuple.
   entries_.clear();
   decode_entries(block.ended_entries, block.clock.tick, entries_);
   for (const SessionEntry& entry : entries_) {
-    if (!selector_.matches(entry.key)) continue;
+    if (!is_selected(entry.key)) continue;
     SessionRecord record = take_open_record(entry);
     const auto expiry = find_sample([&](const ExpiryClock& clock) { return clock.is_expired(entry.value); });
     record.end = expiry == samples_.end() ? block.time : expiry->time;
@@ -72,7 +122,7 @@ void HistoryQuery::add_block(const HistoryBlock& block) {
   entries_.clear();
   decode_entries(block.started_entries, block.clock.tick, entries_);
   for (const SessionEntry& entry : entries_) {
-    if (!selector_.matches(entry.key)) continue;
+    if (!is_selected(entry.key)) continue;
     if (const auto earlier = open_records_.extract(entry.key)) add_record(make_record(entry.key, earlier.mapped()));
     // A later start is remembered only so that its end is not taken for that of a session with an unknown start.
     open_records_[entry.key] = {block.time, entry.value, gap_count_};
@@ -100,7 +150,8 @@ SessionRecord HistoryQuery::make_record(const SessionKey& key, const SessionStar
 SessionRecord HistoryQuery::take_open_record(const SessionEntry& entry) {
   SessionRecord record;
   if (const auto open = open_records_.extract(entry.key)) record = make_record(entry.key, open.mapped());
-  const bool has_changed_class = record.start && record.entry.value.timeout_class != entry.value.timeout_class;
+  const bool has_changed_class = (record.start && record.entry.value.timeout_class != entry.value.timeout_class) ||
+                                 may_have_changed_class(entry, record.start);
   record.entry = entry;
   if (samples_.empty()) return record;
 
@@ -114,6 +165,7 @@ SessionRecord HistoryQuery::take_open_record(const SessionEntry& entry) {
     const Tick tick = compute_earliest_packet_tick(latest, timeouts[timeout_class]);
     if (tick <= end_tick) earliest = std::min(earliest, tick);
   }
+  earliest = include_absences(earliest, latest);
   // A change of class raises active_until without a packet, so only the start bounds the last packet from below.
   if (const auto after = find_sample([&](const ExpiryClock& clock) { return clock.tick >= earliest; });
       after != samples_.begin() && !has_changed_class) {
@@ -128,6 +180,7 @@ SessionRecord HistoryQuery::take_open_record(const SessionEntry& entry) {
 }
 
 void HistoryQuery::add_live_session(const SessionEntry& entry) {
+  if (!is_selected(entry.key)) return;
   SessionRecord record = take_open_record(entry);
   record.is_live = true;
   add_record(record);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 
@@ -8,6 +9,10 @@
 #include "storage/history_store.h"
 
 namespace seawall::storage {
+
+/// The kind of an event whose description lists the server endpoints at which sessions have changed their timeout
+/// class, separated by spaces. An empty list stands for all.
+inline constexpr const char* kTimeoutClassesChanged = "timeout_classes_changed";
 
 /// One session's life. A time is absent if this tracker did not record it.
 struct SessionRecord {
@@ -41,6 +46,8 @@ class HistoryQuery {
   HistoryQuery(SessionSelector selector, WallTime since, WallTime until)
       : selector_(selector), since_(since), until_(until) {}
 
+  /// Narrows the selection to `keys`. Call it before the first block.
+  void select_keys(absl::flat_hash_set<SessionKey> keys) { selected_keys_ = std::move(keys); }
   /// Blocks come oldest first. Throws an Error when more than kRecordCountMax sessions match.
   void add_block(const HistoryBlock& block);
   /// Adds a session of the table, after the last block.
@@ -65,6 +72,26 @@ class HistoryQuery {
     uint32_t gap_count = 0;
   };
 
+  struct ClassChange {
+    WallTime time;
+    Tick tick;
+  };
+
+  /// The ticks during which a node was no member, so that the ticks did not wait for its reports.
+  struct MemberAbsence {
+    Tick start;
+    Tick end;
+  };
+
+  bool is_selected(const SessionKey& key) const {
+    return selector_.matches(key) && (!selected_keys_ || selected_keys_->contains(key));
+  }
+  void update_absences(const HistoryBlock& block);
+  /// Returns the first tick of a packet that was reported between `earliest` and `latest`.
+  Tick include_absences(Tick earliest, Tick latest) const;
+  void add_event(const SiteEvent& event, Tick tick);
+  /// Returns whether a recorded change of class may have set the `active_until` of `entry`.
+  bool may_have_changed_class(const SessionEntry& entry, std::optional<WallTime> start) const;
   void update_gaps(const HistoryBlock& block);
   SessionRecord make_record(const SessionKey& key, const SessionStart& start) const;
   SessionRecord take_open_record(const SessionEntry& entry);
@@ -75,13 +102,20 @@ class HistoryQuery {
   std::vector<ClockSample>::const_iterator find_sample(Predicate is_reached) const;
 
   SessionSelector selector_;
+  std::optional<absl::flat_hash_set<SessionKey>> selected_keys_;
   WallTime since_;
   WallTime until_;
   std::optional<WallTime> oldest_time_;
   std::vector<ClockSample> samples_;
   /// The timeouts that were replaced, each with a tick at which it no longer applied.
   std::vector<std::pair<TimeoutTicks, Tick>> earlier_timeouts_;
-  TimeoutTicks timeouts_{};  ///< Of the last block.
+  TimeoutTicks timeouts_{};            ///< Of the last block.
+  int32_t longest_timeout_ticks_ = 0;  ///< Of all blocks and classes.
+  /// The last one by the text of a server's endpoint, or by "" for all.
+  absl::flat_hash_map<std::string, ClassChange> class_changes_;
+  /// By the name of each node that is still absent.
+  absl::flat_hash_map<std::string, Tick> absence_starts_;
+  std::vector<MemberAbsence> absences_;  ///< In ascending order of `end`.
   uint32_t gap_count_ = 0;
   std::deque<HistoryGap> gaps_;
   /// The last time at which the tracker is known to have recorded starts and ends.

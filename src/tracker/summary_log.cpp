@@ -24,7 +24,8 @@ void SummaryLog::append_summaries(std::span<const FlowSummary> summaries, const 
   }
 }
 
-void SummaryLog::start_replay(const OwnerSlotSet& slots, Instant now) {
+void SummaryLog::start_replay(const OwnerSlotSet& slots, Instant now, Instant since) {
+  replay_since_ = is_replaying() ? std::min(replay_since_, since) : since;
   replay_start_ = now;
   newest_block_start_ =
       block_count_ == 0 ? now : blocks_[(block_count_ - 1) % blocks_.size()].end_time - kBlockDurationMax;
@@ -39,7 +40,7 @@ void SummaryLog::continue_replay(Instant now, Duration age_max, std::vector<Flow
   for (size_t count = 0; count < kBlocksPerCallMax; ++count, --replay_block_count_) {
     const Block& block = blocks_[(replay_block_count_ - 1) % blocks_.size()];
     const bool is_overwritten = block_count_ - replay_block_count_ >= blocks_.size();
-    if (replay_block_count_ == 0 || is_overwritten ||
+    if (replay_block_count_ == 0 || is_overwritten || block.end_time < replay_since_ ||
         now - block.end_time > std::min(kRetention, age_max - kBlockDurationMax)) {
       replay_slots_.reset();
       return;

@@ -16,7 +16,7 @@ inline constexpr size_t kOwnerSlotCount = 4096;
 using OwnerSlotSet = std::bitset<kOwnerSlotCount>;
 
 /// A ring buffer of the summaries that one worker created recently, from which it replays those of the slots whose
-/// owner has changed. See journal/summary-resending.md.
+/// owner has changed or was silent. See journal/summary-resending.md.
 class SummaryLog {
  public:
   /// As long as an owner keeps a half-open flow.
@@ -27,8 +27,9 @@ class SummaryLog {
   /// `slots` is parallel to `summaries`. Overwrites the oldest entries if the log is full.
   void append_summaries(std::span<const FlowSummary> summaries, const uint16_t* slots, Instant now);
 
-  /// Starts a replay of the present entries of `slots`, and of the slots of an unfinished replay.
-  void start_replay(const OwnerSlotSet& slots, Instant now);
+  /// Starts a replay of the present entries of `slots`, and of the slots of an unfinished replay. It ends at the
+  /// blocks from before `since`, or at the end of the unfinished replay if that is earlier.
+  void start_replay(const OwnerSlotSet& slots, Instant now, Instant since = Instant::min());
   bool is_replaying() const { return replay_slots_.any(); }
   /// Appends the replayed entries that are due to `summaries`. The newest come first, because their handshakes are
   /// the ones that the previous owner did not complete. The pace follows the rate at which they were logged: a burst
@@ -55,6 +56,7 @@ class SummaryLog {
   Block* open_block_ = nullptr;
   OwnerSlotSet replay_slots_;
   Instant replay_start_;
+  Instant replay_since_;
   Instant newest_block_start_;       ///< The replay is paced from this time, so it skips a final idle period.
   uint64_t replay_block_count_ = 0;  ///< The blocks below this number are not yet replayed.
 };

@@ -40,10 +40,13 @@ class SummaryRouter {
   /// Call it whenever the cluster or the usable trackers change.
   void set_trackers(const ClusterConfig& cluster, const std::bitset<kNodeCountMax>& usable_trackers, Instant now);
 
+  /// Starts to resend the summaries from `since` on whose owner is a worker of `tracker`.
+  void start_resending(const NodeConfig& tracker, Instant since, Instant now);
+
   /// Puts `summaries` in the outboxes, and appends those that this worker owns to `owned`.
   void route_summaries(std::span<const FlowSummary> summaries, Instant now, std::vector<FlowSummary>& owned);
 
-  /// Returns whether a change of owners has left summaries to resend.
+  /// Returns whether a change of owners or start_resending has left summaries to resend.
   bool is_resending() const { return log_.is_replaying(); }
   /// Routes those that are due, except those of flows that have a strong session in `table`. Returns how
   /// many. Their arrival time is no evidence, so the caller must treat them as late. Those older than

@@ -191,14 +191,15 @@ class RandomEpisodes(FaultInjector):
             self.restart_node(fault)
 
     def stop_all_nodes(self) -> None:
-        """Sends SIGTERM to every node at once. One filter and two trackers must defer it until others are back."""
+        """Sends SIGTERM to every node at once. An insert quorum must defer it until others are back."""
         processes = self.cluster.processes
         faults = [self.signal_node("stop", name, signal.SIGTERM) for name in self.names]
 
         def find_exited() -> list[Fault]:
             return [fault for fault in faults if processes[fault.node].poll() is not None]
 
-        self.wait_until(lambda: len(find_exited()) >= len(self.names) - 3, "all but three nodes exit")
+        quorum_size = 2 + (len(self.cluster.filters) + 1) // 2
+        self.wait_until(lambda: len(find_exited()) >= len(self.names) - quorum_size, "all but an insert quorum exit")
         self.sleep_randomly(0.5, 2)
         while any(fault.end == inf for fault in faults):
             self.wait_until(lambda: bool(find_exited()), "a node that deferred SIGTERM exits")

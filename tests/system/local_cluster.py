@@ -33,6 +33,14 @@ def wait_until(predicate: Callable[[], Result], timeout_seconds: float = 30) -> 
     return result
 
 
+def find_thread_id(pid: int, thread_name: str) -> int:
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The thread has just exited.
+            if (thread / "comm").read_text().strip() == thread_name:
+                return int(thread.name)
+    raise LookupError(f"process {pid} has no thread named {thread_name}")
+
+
 def pause_process(pid: int) -> None:
     """Sends SIGSTOP and waits until every thread has stopped, because the signal takes effect asynchronously."""
 

@@ -1,5 +1,6 @@
 """A query for a period, if a tracker has missed an end and later sessions exceed a limit of the second query."""
 
+import json
 import time
 from collections.abc import Callable
 from datetime import datetime
@@ -35,7 +36,7 @@ def import_sessions(cluster: LocalCluster, directory: Path, session_count: int) 
 
 @pytest.mark.parametrize("session_count", [100, 101])
 def test_period_omits_an_ended_mode_of_the_oldest_session(
-    cluster: LocalCluster, tmp_path: Path, request: pytest.FixtureRequest, session_count: int
+    cluster: LocalCluster, tmp_path: Path, session_count: int
 ) -> None:
     mirror_flows(cluster, [(CLIENT, 1000)], [b"first", b"second"])
     cluster.run("rules", "mode", "198.51.100.7", "observe")
@@ -48,14 +49,12 @@ def test_period_omits_an_ended_mode_of_the_oldest_session(
         period = make_period_options()
     import_sessions(cluster, tmp_path, session_count - 1)
     causes = get_causes(cluster, "mode", *period)
-    if session_count > 100:
-        request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="causes cover 100 sessions"))
     assert causes == []
 
 
 @pytest.mark.parametrize("session_count", [10_000, 10_001])
 def test_period_omits_a_session_that_ended_while_a_tracker_was_down(
-    create_cluster: Callable[..., LocalCluster], tmp_path: Path, request: pytest.FixtureRequest, session_count: int
+    create_cluster: Callable[..., LocalCluster], tmp_path: Path, session_count: int
 ) -> None:
     cluster = create_cluster("--filters", 2)
     rules = 'version = 1\ntimeouts.udp = "4s"\nprotected = [{ prefix = "198.51.100.0/24", services = "udp/*" }]\n'
@@ -68,6 +67,57 @@ def test_period_omits_a_session_that_ended_while_a_tracker_was_down(
         period = make_period_options()
     import_sessions(cluster, tmp_path, session_count - 1)
     history = cluster.run_json("sessions", "history", *period)
-    if session_count > 10_000:
-        request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="truncated second query"))
     assert history["sessions"] == [], history["warnings"]
+    assert get_causes(cluster, "limit", *period) == []
+
+
+def test_limit_starts_with_a_session_whose_start_a_tracker_missed(cluster: LocalCluster, tmp_path: Path) -> None:
+    (tmp_path / "sessions.csv").write_text(f"{HEADER}udp,{CLIENT},1000,198.51.100.7,1000,weak,long\n")
+    with stop_tracker(cluster):
+        until = datetime.now().astimezone()
+        time.sleep(1.2)  # A start is recorded to 0.1 s, and that of its limit is rounded down to seconds.
+        cluster.run("sessions", "import", tmp_path / "sessions.csv")
+    (cause,) = get_causes(cluster, "limit")
+    assert datetime.fromisoformat(cause["start"]) > until
+    assert get_causes(cluster, "limit", "--until", until.isoformat()) == []
+
+
+def test_return_to_the_first_timeout_class_is_no_packet(create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster("--filters", 2)
+
+    def write_rules(version: int, class_name: str) -> Path:
+        path = cluster.directory / "rules.toml"
+        path.write_text(
+            f'version = {version}\ntimeouts = {{ udp = "60s", short = "60s" }}\n'
+            f'protected = [{{ prefix = "198.51.100.0/24", services = "udp/*@{class_name}" }}]\n'
+        )
+        return path
+
+    def find_session(class_name: str) -> dict | None:
+        sessions = cluster.run_json("sessions", "history")["sessions"]
+        return next((session for session in sessions if session["timeout_class"] == class_name), None)
+
+    write_rules(1, "udp")
+    cluster.start()
+    mirror_flows(cluster, [(CLIENT, 1000)], [b"first", b"second"])
+    wait_until(lambda: find_session("udp"))
+    time.sleep(1.5)  # Each tracker samples the clock after the packets.
+    cluster.run("rules", "push", write_rules(2, "short"))
+    wait_until(lambda: find_session("short"))
+    cluster.run("rules", "push", write_rules(3, "udp"))
+    session = wait_until(lambda: find_session("udp"))
+    assert session["last_activity_min"] == session["start"]
+
+
+def test_tuple_query_lists_only_its_tuples(cluster: LocalCluster, tmp_path: Path) -> None:
+    import_sessions(cluster, tmp_path, 3)
+
+    def post_tuples(body: object) -> tuple[int, list[str]]:
+        status, reply = cluster.send_admin_request("tracker-3", "POST", "/v1/sessions/history", body)
+        return status, [session["client"] for session in json.loads(reply.splitlines()[-1]).get("sessions", [])]
+
+    client, server = f"{CLIENT}:2001", "198.51.100.8:22"
+    assert post_tuples([["tcp", client, server], ["udp", "[2001:db8::1]:0", "[2001:db8::2]:0"]]) == (200, [client])
+    assert post_tuples([]) == (200, [])
+    for body in (None, {}, ["tcp"], [["tcp", client, 1]], [["tcp", CLIENT, server]], [["icmp", client, server]]):
+        assert post_tuples(body) == (400, []), body

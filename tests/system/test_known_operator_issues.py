@@ -1,24 +1,17 @@
-"""Known issues of the histories. Each test checks the case without its trigger first."""
+"""The histories after edits and lost disks. Each test checks the case without its trigger first."""
 
 import shutil
 import time
 from datetime import datetime
 from pathlib import Path
 
-import pytest
 from local_cluster import LocalCluster, wait_until
 from test_history_causes import CLIENT, get_causes
 from test_rules import write_rules
 from test_sessions import HEADER
 
 
-def expect_failure(request: pytest.FixtureRequest, reason: str) -> None:
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason))
-
-
-def test_a_later_edit_does_not_end_a_block_in_the_history_of_a_period(
-    cluster: LocalCluster, tmp_path: Path, request: pytest.FixtureRequest
-) -> None:
+def test_a_later_edit_does_not_end_a_block_in_the_history_of_a_period(cluster: LocalCluster, tmp_path: Path) -> None:
     cluster.run("rules", "push", write_rules(tmp_path, 2, f'[[rule]]\naction = "block"\nsource = "{CLIENT}"\n'))
     until = datetime.now().astimezone()
     period = ("--until", until.isoformat())
@@ -29,12 +22,11 @@ def test_a_later_edit_does_not_end_a_block_in_the_history_of_a_period(
 
     assert [cause["end"] for cause in get_causes(cluster, "block")] == [None]
     causes = get_causes(cluster, "block", *period)
-    expect_failure(request, "a tracker reads only the rule sets of the period")
     assert [cause["end"] for cause in causes] == [None]
 
 
 def test_a_replaced_tracker_adds_no_block_of_another_server_to_the_history(
-    cluster: LocalCluster, tmp_path: Path, request: pytest.FixtureRequest
+    cluster: LocalCluster, tmp_path: Path
 ) -> None:
     body = '[timeouts]\nshort = "1s"\n[[rule]]\naction = "block"\ndestination = "198.51.100.99"\n'
     cluster.stop()  # A push would shorten the timeout only after the old one.
@@ -57,11 +49,10 @@ def test_a_replaced_tracker_adds_no_block_of_another_server_to_the_history(
 
     wait_until(lambda: any(cluster.directory.glob("data/tracker-3/rules-history-*01")))
     causes = [cause for cause in wait_until(find_history_with_new_tracker)["causes"] if cause["kind"] == "block"]
-    expect_failure(request, "a tracker without a session of the client lists the blocks of every server")
     assert causes == []
 
 
-def test_rules_that_replace_a_lost_set_have_a_time(cluster: LocalCluster, request: pytest.FixtureRequest) -> None:
+def test_rules_that_replace_a_lost_set_have_a_time(cluster: LocalCluster) -> None:
     cluster.run("rules", "add-server", "198.51.100.200", "udp/1")
     assert cluster.run_json("rules", "history")["versions"][0]["time"] is not None
     cluster.stop()
@@ -71,5 +62,5 @@ def test_rules_that_replace_a_lost_set_have_a_time(cluster: LocalCluster, reques
     entries = wait_until(
         lambda: [entry for entry in cluster.run_json("rules", "history")["versions"] if entry["version"] > 2]
     )
-    expect_failure(request, "the first record of a change log has no time")
     assert entries[0]["time"] is not None
+    assert entries[0]["author"] == "seawall"

@@ -14,7 +14,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from local_cluster import SEAWALL, LocalCluster, pause_process, wait_until
+from local_cluster import SEAWALL, LocalCluster, find_thread_id, pause_process, wait_until
 from probe_network import ACK, Network, build_tcp_packet
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
@@ -295,8 +295,7 @@ def test_a_node_refuses_a_wrong_name_a_second_process_and_a_foreign_disk(
 
 
 def test_a_frozen_worker_takes_its_node_down_and_blocks_the_rule_acknowledgement(cluster: LocalCluster) -> None:
-    threads = Path(f"/proc/{cluster.get_nodes()['filter-1']['pid']}/task").iterdir()
-    worker = next(int(thread.name) for thread in threads if (thread / "comm").read_text() == "worker-0\n")
+    worker = find_thread_id(cluster.get_nodes()["filter-1"]["pid"], "worker-0")
     rules_path = cluster.directory / "rules.toml"
     rules_path.write_text(rules_path.read_text().replace("version = 1", "version = 2", 1))
     ptrace = ctypes.CDLL(None).ptrace

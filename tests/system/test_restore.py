@@ -183,7 +183,7 @@ def test_the_expiry_of_a_restored_block_erases_no_inventory(site: LocalCluster, 
 
 @pytest.mark.parametrize("has_later_epoch", [True, False])
 def test_a_start_without_the_data_volumes_erases_no_image(
-    site: LocalCluster, nodes: NodeProcesses, tmp_path: Path, has_later_epoch: bool, request: pytest.FixtureRequest
+    site: LocalCluster, nodes: NodeProcesses, tmp_path: Path, has_later_epoch: bool
 ) -> None:
     """`has_later_epoch` says whether the images or the empty table have been through one more restart."""
     if has_later_epoch:
@@ -205,6 +205,4 @@ def test_a_start_without_the_data_volumes_erases_no_image(
         (tmp_path / name).rename(site.directory / "data" / name)
     nodes.start_nodes(TRACKERS)
     site.wait_until_ready()
-    if not has_later_epoch:
-        request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="the later epoch wins"))
     assert [site.get_nodes()[name]["session_count"] for name in TRACKERS] == [50] * len(TRACKERS)

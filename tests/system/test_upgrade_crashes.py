@@ -5,7 +5,6 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import pytest
 from local_cluster import SEAWALL, LocalCluster, wait_until
 from probe_network import ACK, Network, build_tcp_packet
 from test_drain_faults import get_filter_status
@@ -104,23 +103,36 @@ def run_incomplete_upgrade(cluster: LocalCluster, tmp_path: Path) -> str:
     return command
 
 
-def test_restart_without_a_new_build_succeeds_after_an_unfinished_upgrade(
+def test_restart_after_an_unfinished_upgrade_succeeds_only_once_the_builds_are_equal(
     cluster: LocalCluster, tmp_path: Path
 ) -> None:
     command = run_incomplete_upgrade(cluster, tmp_path)
     error = cluster.run("upgrade", "--restart-command", command, *NO_SETTLING, expected_exit_code=1).stderr
     assert "filter-2 still runs build" in error
-    builds = get_field(cluster, "build")
-    cluster.run("upgrade", "--restart-command", make_restart_command(cluster), *NO_SETTLING)
+    builds, pids = get_field(cluster, "build"), get_field(cluster, "pid")
+    arguments = ("upgrade", "--restart-command", make_restart_command(cluster), *NO_SETTLING)
+    error = cluster.run(*arguments, expected_exit_code=1).stderr
+    assert "unfinished upgrade" in error
+    assert "check the restart command" not in error
     assert get_field(cluster, "build") == builds
+    assert all(pid != pids[name] for name, pid in get_field(cluster, "pid").items())
+
+    (cluster.directory / "run/filter-1.binary").unlink()
+    os.kill(get_field(cluster, "pid")["filter-1"], signal.SIGTERM)
+    wait_until(lambda: cluster.get_nodes()["filter-1"].get("build") == builds["filter-2"])
+    cluster.wait_until_ready()
+    cluster.run(*arguments)
+    assert count_builds(cluster) == 1
 
 
 def test_retry_with_an_edited_restart_command_fails_if_a_node_keeps_its_build(
-    cluster: LocalCluster, tmp_path: Path, request: pytest.FixtureRequest
+    cluster: LocalCluster, tmp_path: Path
 ) -> None:
     command = run_incomplete_upgrade(cluster, tmp_path)
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="it counts as a plain restart"))
     cluster.run("upgrade", "--restart-command", f"true; {command}", *NO_SETTLING, expected_exit_code=1)
+    (tmp_path / "repaired").touch()
+    cluster.run("upgrade", "--resume", *NO_SETTLING)
+    assert count_builds(cluster) == 1
 
 
 def test_one_resume_repeats_every_node_that_kept_its_build(cluster: LocalCluster, tmp_path: Path) -> None:

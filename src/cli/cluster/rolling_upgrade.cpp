@@ -13,6 +13,7 @@
 #include "cli/common/progress.h"
 #include "io/clock.h"
 #include "io/http/cluster_status.h"
+#include "replication/model/status.h"
 #include "rules/codec.h"
 
 namespace seawall {
@@ -48,6 +49,35 @@ bool needs_force(const json& nodes, const json& node) {
   const auto spare_count = std::ranges::count_if(
       nodes, [&](const json& other) { return is_ready_peer(node, other) && other.at("is_voter") == is_voter; });
   return is_voter ? spare_count < 2 : node.at("role") == "filter" && spare_count == 0;
+}
+
+/// Returns whether the ready `nodes` are an insert quorum only with `node`, so that the primary would refuse its stop.
+bool is_needed_for_inserts(const json& nodes, const json& node, replication::NodeCounts roster_counts) {
+  const auto is_quorum_without = [&](const json& omitted_name) {
+    replication::NodeCounts counts;
+    for (const json& other : nodes) {
+      if (other.at("state") != "ready" || other.at("name") == omitted_name) continue;
+      counts.voter_count += other.value("is_voter", false) ? 1 : 0;
+      counts.filter_count += other.at("role") == "filter" ? 1 : 0;
+    }
+    return replication::Quorums(roster_counts).is_insert_quorum(counts);
+  };
+  return is_quorum_without(nullptr) && !is_quorum_without(node.at("name"));
+}
+
+/// Returns whether `node` is a voter with a stalled worker, whose drain would be refused although two other voters
+/// keep the quorum. Such a voter gets no traffic, but still votes.
+bool is_spare_stalled_voter(const json& nodes, const json& node) {
+  const auto is_stalled = [](const json& voter) {
+    return voter.at("state") == "down" && voter.value("reason", "") == replication::kStalledWorkerReason;
+  };
+  const auto is_other_voter = [&](const json& other) {
+    return other.at("name") != node.at("name") && (other.at("state") == "ready" || is_stalled(other)) &&
+           other.value("is_voter", false) && other.value("is_intact", false) && other.value("has_quorum", false) &&
+           !other.value("is_draining", false);
+  };
+  return node.value("is_voter", false) && is_stalled(node) && needs_force(nodes, node) &&
+         std::ranges::count_if(nodes, is_other_voter) >= 2;
 }
 
 /// A node that has failed, or has lost a router in an earlier attempt, must get as many as the others of its role have.
@@ -110,6 +140,22 @@ std::vector<UpgradeStep*> find_steps_without_effect(UpgradePlan& plan, const jso
   }
   std::erase_if(unchanged_steps,
                 [&](const UpgradeStep* step) { return !replaced_builds.contains(step->initial_build); });
+  return unchanged_steps;
+}
+
+/// Returns the steps that changed no build although an unfinished upgrade, which `plan` has replaced, left their nodes
+/// on different builds. It is unknown which of those is the target.
+std::vector<UpgradeStep*> find_diverged_steps(UpgradePlan& plan, const json& nodes) {
+  std::vector<UpgradeStep*> unchanged_steps;
+  std::map<std::string, std::set<std::string>> builds_by_previous_build;
+  for (UpgradeStep& step : plan.steps) {
+    if (step.state != StepState::kDone || !step.build.empty() || !has_status(nodes, step.name)) continue;
+    const std::string build = get_status(nodes, step.name).at("build");
+    builds_by_previous_build[step.previous_build].insert(build);
+    if (build == step.initial_build) unchanged_steps.push_back(&step);
+  }
+  std::erase_if(unchanged_steps,
+                [&](const UpgradeStep* step) { return builds_by_previous_build.at(step->previous_build).size() == 1; });
   return unchanged_steps;
 }
 
@@ -219,7 +265,10 @@ void RollingUpgrade::run_steps(UpgradePlan& plan, const json& initial_nodes) con
       require_no_new_crash(plan, nodes, crash_counts);
       require_readable_rules(step);
     }
-    start_step(plan, step, nodes, policy_.is_forced && needs_force(nodes, node));
+    const bool is_needed = needs_force(nodes, node) || is_needed_for_inserts(nodes, node, policy_.roster_counts);
+    const bool is_forced =
+        (policy_.is_forced && is_needed) || (plan.is_rollback && is_spare_stalled_voter(nodes, node));
+    start_step(plan, step, nodes, is_forced);
     finish_step(plan, step);
   }
   const json final_nodes = require_healthy_cluster();
@@ -236,6 +285,17 @@ void RollingUpgrade::run_steps(UpgradePlan& plan, const json& initial_nodes) con
   if (!problems.empty()) {
     save_upgrade_plan(get_plan_path(), plan);
     throw Error("{}, which other nodes have left; check the restart command there", fmt::join(problems, ", "));
+  }
+  for (UpgradeStep* step : find_diverged_steps(plan, final_nodes)) {
+    step->state = StepState::kStarted;
+    problems.push_back(fmt::format("{} runs {}", step->name, step->initial_build));
+  }
+  if (!problems.empty()) {
+    save_upgrade_plan(get_plan_path(), plan);
+    throw Error(
+        "the nodes have restarted, but their builds still differ after an earlier, unfinished upgrade: {}; install one "
+        "build on all of them",
+        fmt::join(problems, ", "));
   }
   plan.is_final_check_due = false;
   save_upgrade_plan(get_plan_path(), plan);

@@ -2,6 +2,7 @@
 
 #include "cli/cluster/node_control.h"
 #include "cli/cluster/upgrade_plan.h"
+#include "replication/model/quorum.h"
 
 namespace seawall {
 
@@ -10,8 +11,11 @@ struct UpgradePolicy {
   Duration ready_timeout = kReadyTimeout;
   /// How long it must then stay ready before the next node is drained.
   Duration settle_time = std::chrono::seconds{1};
-  /// Drains a filter even if no other is ready, and a voter even if no two others are.
+  /// Drains a filter even if no other is ready, a voter even if no two others are, and either even if the insert quorum
+  /// needs it.
   bool is_forced = false;
+  /// Includes the skipped nodes.
+  replication::NodeCounts roster_counts;
 };
 
 /// Restarts the nodes of a plan one at a time, and never takes out a ready node while another is out.

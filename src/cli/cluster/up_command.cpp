@@ -103,6 +103,7 @@ class Supervisor {
     Role role = Role::kFilter;
     bool is_configured = true;
     bool has_failed_stop = false;
+    bool was_killed = false;  ///< By stop_nodes.
     pid_t pid = 0;
     Instant start_time;
     Instant restart_time;
@@ -179,7 +180,7 @@ class Supervisor {
       process.pid = 0;
       if (!process.is_configured) process.memory.reset();
       const bool was_stable = status == 0 || read_clock() - process.start_time >= kStableRunTime;
-      process.has_failed_stop = was_stable && WIFEXITED(status) && WEXITSTATUS(status) != 0;
+      process.has_failed_stop = status != 0 && (process.was_killed || (was_stable && WIFEXITED(status)));
       process.restart_delay =
           was_stable ? Duration{} : std::clamp(2 * process.restart_delay, kRestartDelayMin, kRestartDelayMax);
       process.restart_time = read_clock() + process.restart_delay;
@@ -210,7 +211,10 @@ class Supervisor {
     signal_nodes(SIGCONT);
     const Instant deadline = read_clock() + kStopTimeout;
     while (std::ranges::any_of(processes_, [](const auto& entry) { return entry.second.pid != 0; })) {
-      if (wait_for_stop_signal() || read_clock() > deadline) signal_nodes(SIGKILL);
+      if (wait_for_stop_signal() || read_clock() > deadline) {
+        for (auto& [name, process] : processes_) process.was_killed = process.pid != 0;
+        signal_nodes(SIGKILL);
+      }
       reap_exited_processes();
     }
     for (const auto& [name, process] : processes_) {

@@ -50,7 +50,8 @@ UpgradePlan choose_plan(const UpgradeOptions& options, const RollingUpgrade& upg
     UpgradePlan plan = make_upgrade_plan(upgrade.require_healthy_cluster(), binary, options.restart_command);
     upgrade.require_restart_method(plan);
     upgrade.require_readable_rules(plan.steps.front());
-    if (saved && !saved->is_rollback) inherit_previous_builds(plan, *saved);
+    plan.skipped_names = options.skipped_names;
+    if (saved) inherit_previous_builds(plan, *saved);
     return plan;
   }
   if (!saved) throw Error("no upgrade has been run from this directory, so there is none to resume or roll back");
@@ -80,9 +81,12 @@ Duration to_duration(double seconds) { return std::chrono::round<Duration>(std::
 void run_upgrade(const CommonOptions& common, const UpgradeOptions& options) {
   const ClusterConfig cluster = common.load_config();
   if (!options.is_rollback) require_complete_config(cluster, common.load_secrets());
+  const replication::NodeCounts roster_counts{
+      static_cast<size_t>(std::ranges::count(cluster.nodes, true, &NodeConfig::is_voter)),
+      static_cast<size_t>(std::ranges::count(cluster.nodes, Role::kFilter, &NodeConfig::role))};
   const RollingUpgrade upgrade(
       common.directory, omit_nodes(cluster, options.skipped_names), common.load_secrets(),
-      {to_duration(options.timeout_seconds), to_duration(options.settle_seconds), options.is_forced});
+      {to_duration(options.timeout_seconds), to_duration(options.settle_seconds), options.is_forced, roster_counts});
   const fs::path run_directory = common.directory.get_run_directory();
   fs::create_directories(run_directory);
   const FileDescriptor lock = try_lock_file(run_directory / "upgrade.lock");

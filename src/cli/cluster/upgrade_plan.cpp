@@ -17,7 +17,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(StepState, {{StepState::kPending, "pending"},
                                          {StepState::kSkipped, "skipped"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UpgradeStep, name, binary, build, previous_binary, previous_build, state,
                                    router_count, rule_format, previous_rule_format, initial_build)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UpgradePlan, restart_command, is_rollback, steps, is_final_check_due)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UpgradePlan, restart_command, is_rollback, steps, is_final_check_due, skipped_names)
 // NOLINTEND
 
 namespace {
@@ -33,18 +33,59 @@ std::string remove_deleted_marker(const std::string& path) {
 /// Release 0.1.0 does not report its format.
 uint32_t get_rule_format(const nlohmann::json& node) { return node.value("rule_format", 1); }
 
-/// A node that was added or left out gets the target of the others. A rollback restarts it only if its build differs.
-UpgradeStep make_missing_step(const UpgradePlan& plan, const nlohmann::json& node) {
+/// Returns the first step that takes its node from another build to `build`, or nullptr. A restart command names no
+/// target, so the build that the node reports in `nodes` is used.
+const UpgradeStep* find_upgraded_step(const UpgradePlan& plan, const nlohmann::json& nodes, const std::string& build) {
+  if (plan.is_rollback) return nullptr;
+  for (const UpgradeStep& step : plan.steps) {
+    if (step.previous_build == build) continue;
+    const auto has_build = [&](const nlohmann::json& node) {
+      return node.at("name") == step.name && node.value("build", "") == build;
+    };
+    if (step.build.empty() ? std::ranges::any_of(nodes, has_build) : step.build == build) return &step;
+  }
+  return nullptr;
+}
+
+/// A node that was added or left out gets the target of the others. A rollback restarts it unless it reports that
+/// build; an unreachable node reports none.
+UpgradeStep make_missing_step(const UpgradePlan& plan, const nlohmann::json& nodes, const nlohmann::json& node) {
   const UpgradeStep& other = plan.steps.at(0);
+  const bool is_restored = plan.is_rollback && node.value("build", "") == other.build;
+  const UpgradeStep* origin = &other;
+  if (node.contains("build")) {
+    // A node that was added with an upgraded node's build must return to the same build as that node.
+    const bool was_skipped = std::ranges::count(plan.skipped_names, node.at("name").get<std::string>()) != 0;
+    origin = was_skipped ? nullptr : find_upgraded_step(plan, nodes, node.at("build"));
+  }
   return {.name = node.at("name"),
           .binary = other.binary,
           .build = other.build,
-          .previous_binary = node.value("binary", other.previous_binary),
-          .previous_build = node.value("build", other.previous_build),
-          .state = plan.is_rollback ? StepState::kDone : StepState::kPending,
+          .previous_binary = origin != nullptr ? origin->previous_binary : node.value("binary", other.previous_binary),
+          .previous_build = origin != nullptr ? origin->previous_build : node.value("build", ""),
+          .state = is_restored ? StepState::kDone : StepState::kPending,
           .rule_format = other.rule_format,
-          .previous_rule_format = node.contains("build") ? get_rule_format(node) : other.previous_rule_format,
+          .previous_rule_format = origin != nullptr ? origin->previous_rule_format : get_rule_format(node),
           .initial_build = node.value("build", other.initial_build)};
+}
+
+/// Returns the part of an upgrade that the unfinished `rollback` has not undone, given the builds in the new `plan`.
+/// It is empty if those builds are equal, because the site then has one build to return to.
+std::vector<UpgradeStep> list_unrestored_steps(const UpgradePlan& plan, const UpgradePlan& rollback) {
+  if (std::ranges::adjacent_find(plan.steps, std::not_equal_to(), &UpgradeStep::initial_build) == plan.steps.end())
+    return {};
+  std::vector<UpgradeStep> steps;
+  for (const UpgradeStep& step : rollback.steps) {
+    const auto current = std::ranges::find(plan.steps, step.name, &UpgradeStep::name);
+    if (current == plan.steps.end() ? step.state == StepState::kDone : current->initial_build == step.build) continue;
+    steps.push_back({.name = step.name,
+                     .previous_binary = step.binary.empty() ? step.previous_binary : step.binary,
+                     .previous_build = step.build,
+                     .state = StepState::kStarted,
+                     .router_count = step.router_count,
+                     .previous_rule_format = step.rule_format});
+  }
+  return steps;
 }
 
 }  // namespace
@@ -72,6 +113,7 @@ UpgradePlan make_rollback_plan(const UpgradePlan& upgrade, const std::string& re
     plan.steps.push_back({.name = step.name,
                           .binary = upgrade.restart_command.empty() ? remove_deleted_marker(step.previous_binary) : "",
                           .build = step.previous_build,
+                          .previous_binary = step.previous_binary,
                           .state = step.state == StepState::kPending ? StepState::kDone : StepState::kPending,
                           .rule_format = step.previous_rule_format});
   }
@@ -95,14 +137,27 @@ void inherit_previous_builds(UpgradePlan& plan, const UpgradePlan& saved) {
     return step.is_due() && std::ranges::count(plan.steps, step.name, &UpgradeStep::name) != 0;
   };
   if (!saved.is_final_check_due && std::ranges::none_of(saved.steps, is_unfinished)) return;
+  const bool is_retry = plan.restart_command == saved.restart_command;
+  const std::vector<UpgradeStep> earlier_steps = saved.is_rollback ? list_unrestored_steps(plan, saved) : saved.steps;
   for (UpgradeStep& step : plan.steps) {
-    const auto earlier = std::ranges::find(saved.steps, step.name, &UpgradeStep::name);
-    if (earlier == saved.steps.end() || earlier->state == StepState::kPending) continue;
+    const auto earlier = std::ranges::find(earlier_steps, step.name, &UpgradeStep::name);
+    if (earlier == earlier_steps.end() || earlier->state == StepState::kPending) continue;
     step.previous_binary = earlier->previous_binary;
     step.previous_build = earlier->previous_build;
     step.previous_rule_format = earlier->previous_rule_format;
-    if (plan.restart_command == saved.restart_command) step.initial_build = earlier->initial_build;
+    if (is_retry && !earlier->initial_build.empty()) step.initial_build = earlier->initial_build;
     step.state = StepState::kStarted;
+  }
+  for (UpgradeStep step : earlier_steps) {
+    if (step.state == StepState::kPending || std::ranges::count(plan.steps, step.name, &UpgradeStep::name) != 0)
+      continue;
+    step.binary = plan.steps.front().binary;
+    step.build = plan.steps.front().build;
+    step.rule_format = plan.steps.front().rule_format;
+    step.state = StepState::kSkipped;
+    if (!is_retry) step.initial_build.clear();
+    // The first step, and in a rollback the last one, determines the target of nodes that are added later.
+    plan.steps.insert(plan.steps.begin() + 1, std::move(step));
   }
 }
 
@@ -113,7 +168,8 @@ void reconcile_plan(UpgradePlan& plan, const nlohmann::json& nodes) {
   }
   for (const nlohmann::json& node : nodes) {
     auto step = std::ranges::find(plan.steps, node.at("name").get<std::string>(), &UpgradeStep::name);
-    if (step == plan.steps.end()) step = plan.steps.insert(step, make_missing_step(plan, node));
+    if (step == plan.steps.end()) step = plan.steps.insert(step, make_missing_step(plan, nodes, node));
+    if (step->initial_build.empty()) step->initial_build = node.value("build", step->previous_build);
     const bool has_other_build = !step->build.empty() && node.value("build", step->build) != step->build;
     if (step->state == StepState::kSkipped || (step->state == StepState::kDone && has_other_build)) {
       step->state = StepState::kStarted;
@@ -151,6 +207,7 @@ std::optional<UpgradePlan> load_upgrade_plan(const std::filesystem::path& path) 
       step.emplace("initial_build", step.value("previous_build", ""));
     }
     document.emplace("is_final_check_due", false);
+    document.emplace("skipped_names", nlohmann::json::array());
     return document.get<UpgradePlan>();
   } catch (const nlohmann::json::exception& error) {
     throw Error("{} is damaged ({}); remove it and start a new upgrade", path.string(), error.what());

@@ -26,6 +26,7 @@ struct UpgradeStep {
   uint32_t rule_format = 0;
   uint32_t previous_rule_format = 0;
   /// The build before the plan's restart command first ran. An inherited `previous_build` can be older.
+  /// Empty while the plan has skipped the node from its start.
   std::string initial_build;
 
   bool is_due() const { return state == StepState::kPending || state == StepState::kStarted; }
@@ -39,6 +40,8 @@ struct UpgradePlan {
   std::vector<UpgradeStep> steps;
   /// The plan has begun, and the check of all nodes after its last step has not passed yet.
   bool is_final_check_due = false;
+  /// The nodes that `--skip` left out when the plan was made. They did not get their build from this upgrade.
+  std::vector<std::string> skipped_names;
 
   /// Returns whether every step is done or skipped.
   bool is_finished() const;
@@ -55,6 +58,8 @@ void set_target_binary(UpgradePlan& plan, const std::string& binary);
 
 /// A new upgrade that replaces an unfinished one inherits its previous builds, so that a rollback undoes both.
 /// With an equal restart command it is a retry, and inherits the initial builds too.
+/// A node that `saved` has touched and `plan` omits gets a skipped step.
+/// If `saved` is an unfinished rollback that left different builds, its targets become the previous builds.
 void inherit_previous_builds(UpgradePlan& plan, const UpgradePlan& saved);
 
 /// Makes `plan` cover exactly the `nodes` of a cluster status: it skips the steps of other nodes, adds the missing

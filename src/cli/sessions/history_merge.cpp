@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 namespace seawall {
 namespace {
@@ -10,6 +11,9 @@ namespace {
 using nlohmann::json;
 
 constexpr int64_t kSkewMilliseconds = 2000;
+constexpr const char* kAssumesNoSession = "assumes_no_session";
+/// Marks a record whose `last_activity_min` is only the start that its tracker recorded.
+constexpr const char* kIsBoundedByStart = "is_bounded_by_start";
 
 /// In Unix milliseconds.
 struct Period {
@@ -44,8 +48,11 @@ void merge_session(json& merged, json other) {
     merged["start"] = other["start"];
     merged["first_tick"] = other["first_tick"];
   }
-  if (has_final_state(other))
-    merged["last_activity_min"] = std::min(merged["last_activity_min"], other["last_activity_min"]);
+  if (!has_final_state(other)) {
+    if (has_final_state(merged) && merged[kIsBoundedByStart] == true) merged["last_activity_min"] = merged["start"];
+  } else if (other["last_activity_min"] < merged["last_activity_min"]) {
+    for (const char* name : {"last_activity_min", kIsBoundedByStart}) merged[name] = other[name];
+  }
   if (merged["last_activity_min"] < merged["start"] && has_final_state(merged))
     merged["last_activity_min"] = merged["start"];
 }
@@ -69,6 +76,7 @@ void merge_pairs(std::vector<json>& records) {
 void append_record(json session, std::vector<json>& records) {
   const bool has_gap = session.value("has_gap", false);
   session["has_gap"] = false;
+  session[kIsBoundedByStart] = session.value("last_activity_min", json()) == session["start"];
   if (has_gap && has_final_state(session)) {
     json& head = records.emplace_back(session);
     head["state"] = "expired";
@@ -168,6 +176,7 @@ json merge_sessions(std::span<const json> replies) {
   for (json& session : sessions) {
     session.erase("first_tick");
     session.erase("last_tick");
+    session.erase(kIsBoundedByStart);
   }
   std::stable_sort(sessions.begin(), sessions.end(), starts_before);
   return sessions;
@@ -199,16 +208,36 @@ bool is_same_cause(const json& left, const json& right) {
 
 int64_t get_cause_end(const json& cause) { return cause["end"].is_null() ? INT64_MAX : cause["end"].get<int64_t>(); }
 
-/// Returns whether a reply of `tracker` in `replies` has a period of `cause` that contains this one.
-bool contains_cause(std::span<const json> replies, const json& tracker, const json& cause) {
-  const auto contains_period = [&](const json& other) {
-    return other["start"] <= cause["start"] && get_cause_end(cause) <= get_cause_end(other) &&
-           is_same_cause(cause, other);
-  };
-  return std::ranges::any_of(replies, [&](const json& reply) {
-    return reply["tracker"] == tracker && reply.contains("causes") &&
-           std::ranges::any_of(reply["causes"], contains_period);
-  });
+/// Adds to `cause` what `other`, a record of the same period, states about its sessions.
+void merge_cause_sessions(json& cause, const json& other) {
+  if (!other.contains(kAssumesNoSession)) cause.erase(kAssumesNoSession);
+  for (const json& client : other.value("clients", json::array())) cause["clients"].push_back(client);
+}
+
+/// Returns the causes with their trackers' names, by ascending start. Each reply explains only some sessions, so the
+/// overlapping periods of one tracker are united.
+std::vector<std::pair<json, std::string>> unite_tracker_causes(std::span<const json> replies) {
+  std::multimap<int64_t, std::pair<json, std::string>> causes_by_start;
+  for (const json& reply : replies) {
+    for (const json& cause : reply.value("causes", json::array())) {
+      causes_by_start.emplace(cause["start"].get<int64_t>(), std::pair(cause, reply["tracker"].get<std::string>()));
+    }
+  }
+  std::vector<std::pair<json, std::string>> united;
+  for (const auto& [start, entry] : causes_by_start) {
+    const json& cause = entry.first;
+    const std::string& tracker = entry.second;
+    const auto latest = std::find_if(united.rbegin(), united.rend(), [&](const auto& other) {
+      return other.second == tracker && is_same_cause(cause, other.first);
+    });
+    if (latest == united.rend() || get_cause_end(latest->first) < start) {
+      united.push_back(entry);
+      continue;
+    }
+    if (get_cause_end(latest->first) < get_cause_end(cause)) latest->first["end"] = cause["end"];
+    merge_cause_sessions(latest->first, cause);
+  }
+  return united;
 }
 
 struct MergedCause {
@@ -226,30 +255,56 @@ struct MergedCause {
 
 /// A tracker that was down learns of a start or an end late, so of overlapping periods the earliest times hold.
 json merge_causes(std::span<const json> replies) {
-  std::multimap<int64_t, std::pair<json, std::string>> causes_by_start;
-  for (size_t index = 0; index < replies.size(); ++index) {
-    const json& reply = replies[index];
-    for (const json& cause : reply.value("causes", json::array())) {
-      // With `since` or `until`, a tracker reports only the part of a period that the matching rule sets cover.
-      if (contains_cause(replies.subspan(index + 1), reply["tracker"], cause)) continue;
-      causes_by_start.emplace(cause["start"].get<int64_t>(), std::pair(cause, reply["tracker"].get<std::string>()));
-    }
-  }
   std::vector<MergedCause> merged;
-  for (const auto& [start, entry] : causes_by_start) {
+  for (const auto& entry : unite_tracker_causes(replies)) {
     const json& cause = entry.first;
     const std::string& tracker = entry.second;
     const auto latest = std::find_if(merged.rbegin(), merged.rend(),
                                      [&](const MergedCause& other) { return is_same_cause(cause, other.cause); });
-    MergedCause& target = latest != merged.rend() && latest->is_same_period(start, tracker)
+    MergedCause& target = latest != merged.rend() && latest->is_same_period(cause["start"], tracker)
                               ? *latest
                               : merged.emplace_back(MergedCause{cause, {}});
     if (get_cause_end(cause) < get_cause_end(target.cause)) target.cause["end"] = cause["end"];
+    merge_cause_sessions(target.cause, cause);
     target.tracker_ends.emplace(tracker, get_cause_end(cause));
   }
   json causes = json::array();
   for (MergedCause& entry : merged) causes.push_back(std::move(entry.cause));
   return causes;
+}
+
+/// A tracker that missed a session's start reports its causes from the first rule set on. Moves the start of each such
+/// cause in the merged `history` to that of its first session, and removes a cause that overlaps none.
+void clip_causes(json& history) {
+  std::map<std::string, std::vector<std::pair<json, Period>>> sessions_by_server;
+  for (const json& session : history["sessions"]) {
+    // Trackers round the start of a cause down to seconds too.
+    const int64_t start = session["start"].is_null() ? 0 : session["start"].get<int64_t>() / 1000 * 1000;
+    sessions_by_server[session["server"]].emplace_back(json::array({session["protocol"], session["client"]}),
+                                                       Period{start, get_cause_end(session)});
+  }
+  json causes = json::array();
+  for (json& cause : history["causes"]) {
+    // The `server` of a block has no port, so it equals that of no session.
+    if (const auto entry = sessions_by_server.find(cause["server"]); entry != sessions_by_server.end()) {
+      const Period period{cause["start"], get_cause_end(cause)};
+      int64_t first_start = INT64_MAX;
+      const auto clients = cause.value("clients", std::set<json>());
+      for (const auto& [client, session] : entry->second) {
+        if (!clients.empty() && !clients.contains(client)) continue;
+        // A timeout belongs to the end of a session, not to a later session on its tuple.
+        if (cause.value("kind", "") == "timeout" && session.end > period.start + kSkewMilliseconds) continue;
+        if (session.start <= period.end && session.end >= period.start - kSkewMilliseconds) {
+          first_start = std::min(first_start, session.start);
+        }
+      }
+      if (first_start == INT64_MAX) continue;
+      cause["start"] = std::max(period.start, first_start);
+    }
+    cause.erase("clients");
+    causes.push_back(std::move(cause));
+  }
+  history["causes"] = std::move(causes);
 }
 
 }  // namespace
@@ -263,6 +318,7 @@ json merge_histories(std::span<const json> replies) {
               {"is_truncated", false},
               {"history_start", nullptr},
               {"warnings", json::array()}};
+  clip_causes(merged);
   for (const json& reply : replies) {
     if (is_truncated(reply)) merged["is_truncated"] = true;
     for (const char* name : {"history_start", "rules_start"}) {
@@ -286,6 +342,21 @@ bool has_disputed_cause(std::span<const json> replies) {
       return reply.contains("causes") && std::ranges::none_of(reply["causes"], confirms_cause);
     });
   });
+}
+
+void remove_unrelated_blocks(json& history, std::span<const json> replies) {
+  const auto is_unrelated = [&](const json& cause) {
+    const auto contains_period = [&](const Period& gap) {
+      return gap.start <= cause["start"].get<int64_t>() + kSkewMilliseconds && get_cause_end(cause) <= gap.end;
+    };
+    return cause.contains(kAssumesNoSession) && std::ranges::any_of(replies, [&](const json& reply) {
+             return reply.contains("causes") && !reply["sessions"].empty() &&
+                    std::ranges::none_of(list_gaps(reply), contains_period);
+           });
+  };
+  auto& causes = history["causes"].get_ref<json::array_t&>();
+  if (!history["sessions"].empty()) std::erase_if(causes, is_unrelated);
+  for (json& cause : causes) cause.erase(kAssumesNoSession);
 }
 
 void limit_sessions(json& history, size_t limit) {

@@ -14,6 +14,10 @@ nlohmann::json merge_histories(std::span<const nlohmann::json> replies);
 /// Returns whether a tracker reports a cause that another lacks, or reports with another start.
 bool has_disputed_cause(std::span<const nlohmann::json> replies);
 
+/// A tracker that knows no session of the client lists the blocks of every server. If the merged `history` has
+/// sessions, removes each such block that a tracker with sessions has recorded but omits from its `replies`.
+void remove_unrelated_blocks(nlohmann::json& history, std::span<const nlohmann::json> replies);
+
 /// Keeps the latest `limit` sessions of a merged `history`.
 void limit_sessions(nlohmann::json& history, size_t limit);
 

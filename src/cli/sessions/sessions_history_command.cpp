@@ -5,6 +5,7 @@
 
 #include <future>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "cli/common/progress.h"
 #include "cli/common/text_table.h"
@@ -12,6 +13,7 @@
 #include "cli/sessions/session_client.h"
 #include "config/text_input.h"
 #include "node/admin/session_queries.h"
+#include "node/history/history_causes.h"
 
 namespace seawall {
 namespace {
@@ -19,6 +21,7 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kSecondQueryLimitMin = 10'000;
+constexpr size_t kTupleQueryLimit = 100'000;
 constexpr const char* kLocalFormat = "%Y-%m-%d %H:%M:%S";
 constexpr const char* kJsonFormat = "%Y-%m-%dT%H:%M:%E3S%Ez";
 
@@ -66,12 +69,12 @@ struct TrackerReplies {
 };
 
 TrackerReplies query_trackers(const std::vector<AdminClient>& trackers, const HttpQuery& query,
-                              ProgressDisplay& progress) {
+                              ProgressDisplay& progress, std::string_view tuples = {}) {
+  const AdminRequest request{tuples.empty() ? "GET" : "POST", "/v1/sessions/history", query, tuples};
   std::vector<std::future<json>> futures;
   futures.reserve(trackers.size());
   for (const AdminClient& tracker : trackers) {
-    futures.push_back(std::async(std::launch::async, fetch_with_progress, std::cref(tracker),
-                                 AdminRequest{.path = "/v1/sessions/history", .query = query},
+    futures.push_back(std::async(std::launch::async, fetch_with_progress, std::cref(tracker), std::cref(request),
                                  futures.empty() ? &progress : nullptr));
   }
   std::vector<json> replies;
@@ -100,35 +103,63 @@ void report_gaps(json& history, const HistoryPeriod& period) {
       gaps.size() > 1 ? fmt::format(", or in {} earlier gaps that --json lists", gaps.size() - 1) : ""));
 }
 
-json fetch_history(const CommonOptions& common, HttpQuery query) {
-  ProgressDisplay progress("searching");
-  const std::vector<AdminClient> trackers = find_serving_nodes(common, true);
-  auto [replies, errors] = query_trackers(trackers, query, progress);
-  if (replies.empty()) throw Error("{}", errors[0]);
-  json history = merge_histories(replies);
-  for (const std::string& error : errors) history["warnings"].push_back(error);
-  const HistoryPeriod period = get_period(query);
-  report_gaps(history, period);
+/// Returns as JSON the tuples that have a session without a confirmed start or end in the merged `histories`.
+std::string format_incomplete_tuples(std::initializer_list<const json*> histories) {
+  const HistoryPeriod any_period{0, 0};
+  std::set<json> tuples;
+  for (const json* history : histories) {
+    for (const json& session : history->at("sessions")) {
+      if (!any_period.is_undecided(session)) continue;
+      tuples.insert(json::array({session["protocol"], session["client"], session["server"]}));
+    }
+  }
+  return json(tuples).dump();
+}
 
-  // A tracker that missed a session's start or end reports it for any period, while the trackers that know better
-  // omit it. Their records then come from a second query without the period. The same holds for causes.
+/// A tracker that missed a session's start or end reports it for any period, while the trackers that know better omit
+/// it. Their records then come from a second query without the period, which is appended to `replies`. The same holds
+/// for causes.
+void resolve_disputes(const std::vector<AdminClient>& trackers, HttpQuery query, ProgressDisplay& progress,
+                      std::vector<json>& replies, json& history) {
+  const HistoryPeriod period = get_period(query);
   const auto is_undecided = std::bind_front(&HistoryPeriod::is_undecided, period);
   const bool needs_causes = (period.since || period.until) && has_disputed_cause(replies);
-  if (!needs_causes && std::ranges::none_of(history["sessions"], is_undecided)) return history;
+  if (!needs_causes && std::ranges::none_of(history["sessions"], is_undecided)) return;
+  // The second query explains only the latest sessions, which may not have had the causes of the period's sessions.
+  for (json& reply : replies) {
+    for (const json& cause : reply.value("earlier_causes", json::array())) reply["causes"].push_back(cause);
+  }
   query.erase("since");
   query.erase("until");
   query["limit"] = std::to_string(std::max(parse_limit({.query = query}), kSecondQueryLimitMin));
   TrackerReplies second = query_trackers(trackers, query, progress);
+  const bool has_new_error = second.replies.size() < replies.size();
   std::ranges::move(second.replies, std::back_inserter(replies));
-  const json merged = merge_histories(replies);
+  json merged = merge_histories(replies);
+  bool is_incomplete = merged["is_truncated"] || !second.errors.empty();
+  // Later sessions can displace the missing records or their causes, or exceed a tracker's limit.
+  if (std::ranges::any_of(history["sessions"], is_undecided) &&
+      (has_new_error || merged["is_truncated"] ||
+       (needs_causes && merged["sessions"].size() > kExplainedSessionCountMax))) {
+    query["limit"] = std::to_string(kTupleQueryLimit);
+    TrackerReplies third = query_trackers(trackers, query, progress, format_incomplete_tuples({&history, &merged}));
+    is_incomplete = is_incomplete && (!third.errors.empty() || merge_histories(third.replies)["is_truncated"]);
+    for (json& reply : third.replies) {
+      // The tracker may have sessions on other tuples.
+      std::erase_if(reply["causes"].get_ref<json::array_t&>(),
+                    [](const json& cause) { return cause.contains("assumes_no_session"); });
+      replies.push_back(std::move(reply));
+    }
+    merged = merge_histories(replies);
+  }
   std::vector<json> sessions = merged["sessions"];
   std::erase_if(sessions, std::bind_front(&HistoryPeriod::excludes, period));
-  if ((merged["is_truncated"] || !second.errors.empty()) && std::ranges::any_of(sessions, is_undecided)) {
+  if (is_incomplete && std::ranges::any_of(sessions, is_undecided)) {
     history["warnings"].push_back(
         "a tracker was down, so some sessions may lie outside the period; narrow the search with --client");
   }
   history["sessions"] = std::move(sessions);
-  if (!needs_causes) return history;
+  if (!needs_causes) return;
   std::vector<json> causes = merged["causes"];
   std::erase_if(causes, std::bind_front(&HistoryPeriod::excludes, period));
   history["causes"] = std::move(causes);
@@ -136,6 +167,18 @@ json fetch_history(const CommonOptions& common, HttpQuery query) {
     history["warnings"].push_back("the trackers disagree, so some causes may lie outside the period: " +
                                   second.errors[0]);
   }
+}
+
+json fetch_history(const CommonOptions& common, const HttpQuery& query) {
+  ProgressDisplay progress("searching");
+  const std::vector<AdminClient> trackers = find_serving_nodes(common, true);
+  auto [replies, errors] = query_trackers(trackers, query, progress);
+  if (replies.empty()) throw Error("{}", errors[0]);
+  json history = merge_histories(replies);
+  for (const std::string& error : errors) history["warnings"].push_back(error);
+  report_gaps(history, get_period(query));
+  resolve_disputes(trackers, query, progress, replies, history);
+  remove_unrelated_blocks(history, replies);
   return history;
 }
 

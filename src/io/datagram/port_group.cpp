@@ -73,8 +73,6 @@ class PortGroup::Port final : public UdpPort {
     }
   }
 
-  std::chrono::system_clock::time_point get_arrival_time(const Datagram& /*datagram*/) const override { return {}; }
-
  private:
   struct Output {
     std::vector<ByteView> payloads;

@@ -3,6 +3,7 @@
 #include <netinet/udp.h>
 
 #include <algorithm>
+#include <bit>
 
 namespace seawall {
 
@@ -73,7 +74,9 @@ void ReceiveBatch::split_message(const Slot& slot, std::span<uint8_t> message) {
 }
 
 ReceiveBatch::ArrivalTime ReceiveBatch::get_arrival_time(const Datagram& datagram) const {
-  return slots_[static_cast<size_t>(datagram.payload.data() - buffers_.data()) / kBufferStride].arrival_time;
+  const size_t index =
+      (std::bit_cast<uintptr_t>(datagram.payload.data()) - std::bit_cast<uintptr_t>(buffers_.data())) / kBufferStride;
+  return index < message_count_ ? slots_[index].arrival_time : ArrivalTime{};
 }
 
 std::optional<ReceiveBatch::ArrivalTime> ReceiveBatch::peek_arrival_time(int socket) {

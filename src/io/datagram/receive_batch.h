@@ -27,7 +27,7 @@ class ReceiveBatch {
 
   /// Appends as many of the messages queued on `socket` as the batch has room for. Returns false if more may be queued.
   bool read_socket(int socket, MirrorFormat format);
-  /// Each returns zero unless the socket has timestamps. `datagram` must have come from read_socket.
+  /// Each returns zero unless the datagram came from a socket with timestamps.
   ArrivalTime get_arrival_time(const Datagram& datagram) const;
   ArrivalTime get_last_arrival_time() const { return slots_[message_count_ - 1].arrival_time; }
   /// Returns when the first message queued on `socket` arrived, or nothing if there is none. It stays queued.

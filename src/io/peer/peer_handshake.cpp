@@ -4,7 +4,9 @@
 #include <poll.h>
 
 #include <algorithm>
+#include <boost/asio/post.hpp>
 #include <boost/asio/read.hpp>
+#include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
 
@@ -126,6 +128,21 @@ PeerHandshake::PeerHandshake(const PeerOptions& options) : options_(options), tl
   PeerSession::configure_context(tls_context_.native_handle());
 }
 
+asio::awaitable<void> PeerHandshake::wait_for_start(PeerConnection& connection, replication::Channel channel) {
+  std::deque<asio::steady_timer*>& queue = start_queues_.at(static_cast<size_t>(channel));
+  asio::steady_timer signal(connection.get_socket().get_executor(), asio::steady_timer::time_point::max());
+  queue.push_back(&signal);
+  if (queue.size() == 1) {
+    co_await asio::post(signal.get_executor(), use_awaitable);
+  } else {
+    error_code cancellation;
+    co_await signal.async_wait(asio::redirect_error(use_awaitable, cancellation));
+  }
+  queue.pop_front();
+  if (!queue.empty()) queue.front()->cancel();
+  if (!connection.is_open()) throw Error("the handshake timed out");
+}
+
 asio::awaitable<void> PeerHandshake::initiate(PeerConnection& connection, NodeId target, replication::Channel channel,
                                               std::chrono::milliseconds timeout) {
   const bool is_soft_state = channel == replication::Channel::kSoftState;
@@ -138,6 +155,7 @@ asio::awaitable<void> PeerHandshake::initiate(PeerConnection& connection, NodeId
                               .is_soft_state = is_soft_state ? 1U : 0U};
   connection.close_after(timeout);
   co_await asio::async_write(connection.get_socket(), asio::buffer(&preamble, sizeof(preamble)), use_awaitable);
+  co_await wait_for_start(connection, channel);
   connection.start_session(tls_context_.native_handle(), options_.key, PeerSession::Side::kClient);
   co_await authenticate(connection, preamble);
 }
@@ -167,6 +185,7 @@ asio::awaitable<void> PeerHandshake::accept(PeerConnection& connection, PeerPrea
   if (is_closed_by_peer(connection.get_socket())) throw Error("the peer has abandoned the handshake");
   configure_socket(connection.get_socket());
   connection.close_after(PeerBackoff::kHandshakeTimeoutMax);
+  co_await wait_for_start(connection, preamble.get_channel());
   connection.start_session(tls_context_.native_handle(), options_.key, PeerSession::Side::kServer);
   co_await authenticate(connection, preamble);
 }

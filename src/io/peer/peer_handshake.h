@@ -1,9 +1,11 @@
 #pragma once
 
+#include <array>
 #include <boost/asio/awaitable.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl/context.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <deque>
 #include <memory>
 
 #include "io/peer/peer_receiver.h"
@@ -86,8 +88,14 @@ class PeerHandshake {
   boost::asio::awaitable<void> accept(PeerConnection& connection, PeerPreamble preamble);
 
  private:
+  /// Starts one key exchange per iteration of the event loop of `channel`. If all started together, as after a pause,
+  /// none would finish before the others, and the time until the first link would grow with the number of peers.
+  boost::asio::awaitable<void> wait_for_start(PeerConnection& connection, replication::Channel channel);
+
   PeerOptions options_;
   boost::asio::ssl::context tls_context_;
+  /// The signals of the calls of wait_for_start. Only a channel's own thread uses its queue.
+  std::array<std::deque<boost::asio::steady_timer*>, 3> start_queues_;
 };
 
 }  // namespace seawall

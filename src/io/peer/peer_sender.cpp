@@ -55,7 +55,9 @@ void PeerSender::queue_message(replication::SharedBytes message) {
 
 void PeerSender::post_write() {
   end_idle_state();
+  if (is_write_posted_.exchange(true)) return;
   asio::post(executor_, [this] {
+    is_write_posted_ = false;
     if (std::unique_lock lock(mutex_); connection_ && must_reconnect()) {
       lock.unlock();
       close_connection();

@@ -65,6 +65,8 @@ class PeerSender {
   std::deque<replication::SharedBytes> queue_;
   /// While it is set, the holder of mutex_ owns the session, the socket's sending side and writing_bytes_.
   bool is_idle_ = false;
+  /// Limits post_write to one pending handler, so that the replies to a backlog of polls delay no handshake.
+  std::atomic<bool> is_write_posted_ = false;
   std::atomic<size_t> queued_bytes_ = 0;
   size_t writing_bytes_ = 0;                  ///< The part of queued_bytes_ that has left queue_.
   boost::asio::steady_timer message_signal_;  ///< Never expires; cancelled to wake write_messages.

@@ -7,6 +7,7 @@
 #include "base/version.h"
 #include "node/build_id.h"
 #include "rules/codec.h"
+#include "rules/overrides.h"
 
 namespace seawall {
 namespace {
@@ -151,6 +152,19 @@ nlohmann::json format_status(const NodeReport& report) {
       {"recent", format_counters(report.recent_increases)},
       {"peers", format_peers(replica)},
       {"counters", format_counters(report.counters)}};
+}
+
+void remove_block_counters(NodeReport& report) {
+  std::erase_if(report.counters, [](const NamedValue& counter) {
+    return counter.name == "rule_matches" && counter.label_value.starts_with(rules::kBlockNamePrefix);
+  });
+}
+
+void remove_block_counters(nlohmann::json& status) {
+  const nlohmann::json::json_pointer counts("/counters/rule_matches");
+  if (!status.contains(counts)) return;
+  std::erase_if(status.at(counts).get_ref<nlohmann::json::object_t&>(),
+                [](const auto& count) { return count.first.starts_with(rules::kBlockNamePrefix); });
 }
 
 }  // namespace seawall

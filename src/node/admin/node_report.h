@@ -47,4 +47,8 @@ nlohmann::json format_status(const NodeReport& report);
 /// Returns the body of GET /metrics, in Prometheus's text format.
 std::string format_metrics(const NodeReport& report);
 
+/// Removes the counters of timed blocks, whose labels contain a client address, for the monitor port.
+void remove_block_counters(NodeReport& report);
+void remove_block_counters(nlohmann::json& status);
+
 }  // namespace seawall

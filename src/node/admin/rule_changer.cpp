@@ -18,6 +18,7 @@ namespace {
 using rules::ChangeRequest;
 using rules::ChangeResult;
 using rules::ChangeStatus;
+using rules::needs_session_check;
 
 constexpr int kPushAttemptCountMax = 100;
 constexpr std::chrono::milliseconds kPushRetryDelay{50};
@@ -25,6 +26,8 @@ constexpr std::chrono::seconds kPushQueueTimeout{10};
 constexpr std::chrono::milliseconds kRoundTripTimeout{200};
 /// Below the timeout of `seawall rules`, so that no change is applied after the command has failed.
 constexpr std::chrono::seconds kHazardScanTimeout{25};
+/// An outdated check is repeated only if this much of kHazardScanTimeout remains.
+constexpr std::chrono::seconds kRecheckTimeMin{5};
 
 uint32_t get_format_max(const replication::Status& status) {
   return status.cluster_wire_version == replication::kFirstWireFormatVersion ? 1 : rules::kRuleFormatVersion;
@@ -37,14 +40,8 @@ bool may_cluster_have_rules(const replication::Status& status) {
   });
 }
 
-/// An edit of one server, a block of one address and a server's mode name exactly what they affect.
-bool needs_session_check(const rules::Operation& operation) {
-  if (const auto* edit = std::get_if<rules::ServerEdit>(&operation)) {
-    return edit->removes_all_others || edit->added_servers.size() + edit->removed_servers.size() > 1;
-  }
-  const auto* block = std::get_if<rules::Block>(&operation);
-  return std::holds_alternative<rules::Push>(operation) ||
-         (block != nullptr && block->source != rules::make_host_prefix(block->source.address));
+void refuse_hazards(const std::optional<rules::SessionCheck>& check) {
+  if (check && !check->hazards.empty()) throw HttpError(kHttpConflict, rules::describe_hazards(check->hazards));
 }
 
 /// Throws if the client has already disconnected. The replication thread may call the result, which does not block,
@@ -56,22 +53,41 @@ std::function<bool()> make_disconnect_check(HttpResponse& response) {
 
 }  // namespace
 
-ChangeResult RuleChanger::submit_request(ChangeRequest request, HttpResponse& response) {
+ChangeResult RuleChanger::submit_request(ChangeRequest request, bool may_be_repeated, HttpResponse& response) {
   const replication::Status status = get_status();
   if (status.running_rule_version == 0) return push_first_rules(request, status, response);
-  if (!request.is_confirmed && needs_session_check(request.operation)) refuse_hazards(request);
+  const Instant deadline = read_clock() + kHazardScanTimeout;
   request.has_format1_node = get_format_max(status) == 1;
-  if (request.has_format1_node && !wait_for_primary().can_primary_edit_rules)
-    return push_edited_rules(std::move(request), response);
+  while (true) {
+    if (!request.is_confirmed && needs_session_check(request.operation)) {
+      request.session_check = check_sessions(request, deadline);
+      // Only the primary knows whether it has accepted an earlier copy.
+      if (!may_be_repeated) refuse_hazards(request.session_check);
+    }
+    if (request.has_format1_node && !wait_for_primary().can_primary_edit_rules)
+      return push_edited_rules(std::move(request), response);
 
-  request.known_version = load_rule_version(api_).id.version;
+    request.known_version = load_rule_version(api_).id.version;
+    ChangeResult result = send_to_primary(request, response);
+    if (result.status == ChangeStatus::kCheckOutdated && read_clock() < deadline - kRecheckTimeMin) continue;
+    require_change_success(result);
+    return result;
+  }
+}
+
+ChangeResult RuleChanger::send_to_primary(const ChangeRequest& request, HttpResponse& response) {
   const auto edit = std::make_shared<const Bytes>(rules::encode_request(request));
   const auto is_cancelled = make_disconnect_check(response);
-  const std::string reply = api_.run_request([&](replication::Replica& replica, replication::RequestId id,
-                                                 Instant now) { replica.edit_rules(id, edit, now, is_cancelled); });
-  ChangeResult result = rules::decode_result(to_byte_view(reply));
-  require_change_success(result);
-  return result;
+  try {
+    const std::string reply = api_.run_request([&](replication::Replica& replica, replication::RequestId id,
+                                                   Instant now) { replica.edit_rules(id, edit, now, is_cancelled); });
+    return rules::decode_result(to_byte_view(reply));
+  } catch (const HttpError& error) {
+    if (!request.session_check || request.session_check->hazards.empty()) throw;
+    throw HttpError(error.get_status(),
+                    fmt::format("{}\nUnless an earlier copy of the request was accepted, {}", error.what(),
+                                rules::describe_hazards(request.session_check->hazards)));
+  }
 }
 
 RuleChanger::Preview RuleChanger::preview_request(ChangeRequest request) {
@@ -108,13 +124,13 @@ rules::Impact RuleChanger::analyze_impact(Preview& preview, const ScanStopCondit
   return impact;
 }
 
-void RuleChanger::refuse_hazards(const ChangeRequest& request) {
+rules::SessionCheck RuleChanger::check_sessions(ChangeRequest request, Instant deadline) {
   // The change may replace a pending set that can never be activated.
   wait_for_current_rules(api_, /*ignores_pending_set=*/true);
-  ChangeRequest unconditional = request;
-  unconditional.expected_version.reset();  // This node may not run that version yet.
-  Preview preview = preview_request(std::move(unconditional));
-  const Instant deadline = read_clock() + kHazardScanTimeout;
+  request.session_check.reset();
+  request.has_format1_node = false;
+  request.expected_version.reset();  // This node may not run that version yet.
+  Preview preview = preview_request(std::move(request));
   const auto check_deadline = [&](double fraction) {
     if (read_clock() < deadline) return;
     throw HttpError(
@@ -128,7 +144,7 @@ void RuleChanger::refuse_hazards(const ChangeRequest& request) {
                    std::bind_front(rules::is_conclusive_sample, std::cref(preview.active), std::cref(preview.proposed)),
                    check_deadline);
   }
-  if (!preview.result.hazards.empty()) throw HttpError(kHttpConflict, rules::describe_hazards(preview.result.hazards));
+  return {preview.active.version, preview.result.dependency_hash, std::move(preview.result.hazards)};
 }
 
 ChangeResult RuleChanger::push_first_rules(const ChangeRequest& request, const replication::Status& status,
@@ -154,6 +170,8 @@ ChangeResult RuleChanger::push_first_rules(const ChangeRequest& request, const r
 }
 
 ChangeResult RuleChanger::push_edited_rules(ChangeRequest request, HttpResponse& response) {
+  // Such a primary keeps no change log, which the detection of a repeated request or an outdated check needs.
+  refuse_hazards(std::exchange(request.session_check, std::nullopt));
   std::unique_lock lock(push_mutex_, kPushQueueTimeout);
   if (!lock) {
     throw HttpError(kHttpUnavailable,
@@ -222,6 +240,11 @@ void require_change_success(const ChangeResult& result) {
   if (result.status == ChangeStatus::kInvalid) throw HttpError(kHttpBadRequest, result.error);
   if (result.status == ChangeStatus::kRefused) throw HttpError(kHttpConflict, result.error);
   if (result.status == ChangeStatus::kUnknown) throw HttpError(kHttpUnavailable, result.error);
+  if (result.status == ChangeStatus::kCheckOutdated) {
+    throw HttpError(
+        kHttpUnavailable,
+        result.error + ", so the change was not applied. Repeat it, or check it with --dry-run and use --confirm");
+  }
 }
 
 }  // namespace seawall

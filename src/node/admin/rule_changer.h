@@ -26,8 +26,8 @@ class RuleChanger {
   explicit RuleChanger(AdminApi& api) : api_(api) {}
 
   /// Returns once every ready filter runs the result. Throws HttpError unless the request succeeds. Abandons the
-  /// request when the client of `response` disconnects.
-  rules::ChangeResult submit_request(rules::ChangeRequest request, HttpResponse& response);
+  /// request when the client of `response` disconnects. `may_be_repeated` states that the client chose the id.
+  rules::ChangeResult submit_request(rules::ChangeRequest request, bool may_be_repeated, HttpResponse& response);
 
   Preview preview_request(rules::ChangeRequest request);
   /// Scans the sessions, and adds their hazards to `preview`.
@@ -35,7 +35,8 @@ class RuleChanger {
                                const std::function<void(double fraction)>& report_progress);
 
  private:
-  void refuse_hazards(const rules::ChangeRequest& request);
+  rules::SessionCheck check_sessions(rules::ChangeRequest request, Instant deadline);
+  rules::ChangeResult send_to_primary(const rules::ChangeRequest& request, HttpResponse& response);
   /// Activates a push without a merge, if the primary confirms that the cluster has no rule set.
   rules::ChangeResult push_first_rules(const rules::ChangeRequest& request, const replication::Status& status,
                                        HttpResponse& response);

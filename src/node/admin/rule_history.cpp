@@ -33,6 +33,12 @@ bool are_versions_skipped(AdminApi& api, uint64_t lower_version, uint64_t upper_
   return list_omitted_nodes(statuses).empty();
 }
 
+/// Returns whether `entry` of this node's history has a change that the active `log` lacks. A restarted filter runs
+/// and records an accepted set, which a failover can still lose.
+bool is_abandoned_set(const replication::RuleSet& entry, const rules::ChangeLog& log) {
+  return log.has_abandoned_change(rules::decode_change_log(entry.get_change_log(), entry.id.version));
+}
+
 }  // namespace
 
 uint64_t find_previous_policy(AdminApi& api, const rules::ChangeLog& log, rules::ServerChoice server_choice) {
@@ -40,6 +46,8 @@ uint64_t find_previous_policy(AdminApi& api, const rules::ChangeLog& log, rules:
   for (const replication::RuleSet& entry : api.get_rule_store().list_history()) {
     const uint64_t version = entry.id.version;
     if (version >= log.policy_version) continue;
+    if (const auto stored = api.get_rule_store().find_in_history(version); stored && is_abandoned_set(*stored, log))
+      continue;
     if (version >= version_min ||
         (!log.has_policy_record() && are_versions_skipped(api, version, log.policy_version))) {
       return version;

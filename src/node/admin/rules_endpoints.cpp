@@ -52,9 +52,11 @@ std::string read_optional_server(const HttpRequest& request) {
   return server.value_or("");
 }
 
+bool has_request_id(const HttpRequest& request) { return !request.find_parameter("request_id").value_or("").empty(); }
+
 /// Covers the whole request, so that a client that reuses a `request_id` for another change does not lose that change.
 uint64_t read_request_id(const HttpRequest& request) {
-  if (request.find_parameter("request_id").value_or("").empty()) return rules::draw_request_id();
+  if (!has_request_id(request)) return rules::draw_request_id();
   std::string key = request.path;
   for (const auto& [name, value] : request.query) key += fmt::format("\n{}={}", name, value);
   return rules::derive_request_id(key + "\n" + request.body);
@@ -170,7 +172,7 @@ void handle_change(AdminApi& api, RuleChanger& changer, const ChangeRoute& route
   }
 
   const bool is_server_edit = std::holds_alternative<rules::ServerEdit>(change.operation);
-  const rules::ChangeResult result = changer.submit_request(std::move(change), response);
+  const rules::ChangeResult result = changer.submit_request(std::move(change), has_request_id(request), response);
   reply.update({{"version", result.version}, {"changed", result.status == rules::ChangeStatus::kApplied}});
   if (result.restored_version) reply["restored_version"] = *result.restored_version;
   if (is_server_edit) reply["server_count"] = result.server_count;

@@ -5,6 +5,7 @@
 #include "io/clock.h"
 #include "io/http/cluster_status.h"
 #include "node/admin/endpoints.h"
+#include "node/admin/node_report.h"
 #include "node/admin/protection.h"
 #include "node/attacks/attack_endpoints.h"
 
@@ -28,6 +29,7 @@ class SiteStatusCache {
       nlohmann::json site = fetch_cluster_status(cluster, api.get_context().get_secrets());
       site["attacks"] = list_public_attacks(cluster, api.get_context().get_secrets());
       site["protection"] = assess_protection(site.at("nodes"));
+      for (nlohmann::json& status : site.at("nodes")) remove_block_counters(status);
       body_ = site.dump();
       expiry_ = read_clock() + kLifetime;
     }

@@ -25,7 +25,6 @@ constexpr std::string_view kStartedSuffix = "_started";
 constexpr std::string_view kEndedSuffix = "_ended";
 constexpr const char* kBlock = "block";
 constexpr const char* kMode = "mode";
-constexpr size_t kExplainedSessionCountMax = 100;
 
 /// The event of such a rule describes it completely, except for its protocols.
 bool is_recorded_block(const Rule& rule) {
@@ -210,7 +209,7 @@ class CauseFinder {
         add_cause({"timeout", server,
                    fmt::format("no packet for timeouts.{} = {}", rules::kTimeoutClassNames[index].name,
                                format_duration(spec.timeouts[index]))},
-                  *record.end, *record.end);
+                  *record.end, *record.end, &key);
       }
       // The times of rule sets are rounded down to seconds, so a set that followed the start may seem to precede it.
       const WallTime first =
@@ -222,7 +221,34 @@ class CauseFinder {
     }
   }
 
-  json take_causes() { return std::move(causes_); }
+  /// Joins the periods of each cause that touch, and returns those that overlap the query's, by ascending start.
+  json take_causes() {
+    std::vector<json> causes;
+    for (const auto& [key, periods] : periods_) {
+      for (auto next = periods.begin(); next != periods.end();) {
+        auto [start, end] = next->first;
+        std::set<const SessionKey*> sessions;
+        for (; next != periods.end() && next->first.first <= end; ++next) {
+          end = std::max(end, next->first.second);
+          sessions.insert(next->second.begin(), next->second.end());
+        }
+        if (start > query_.until || end < query_.since) continue;
+        causes.push_back({{"kind", key[0]},
+                          {"server", key[1]},
+                          {"description", key[2]},
+                          {"start", start.time_since_epoch().count()},
+                          {"end", end == WallTime::max() ? json() : json(end.time_since_epoch().count())}});
+        for (const SessionKey* session : sessions) {
+          causes.back()["clients"].push_back(json::array({format_enum(session->transport, rules::kTransportNames),
+                                                          to_string(Endpoint{session->remote, session->remote_port})}));
+        }
+        if (key[0] == kBlock && flows_.empty() && !source_blocks_.contains(key))
+          causes.back()["assumes_no_session"] = true;
+      }
+    }
+    std::ranges::stable_sort(causes, {}, [](const json& cause) { return cause["start"].get<int64_t>(); });
+    return causes;
+  }
 
  private:
   /// The kind, the server and the description.
@@ -260,14 +286,14 @@ class CauseFinder {
     const auto& [start, end, mode] = period;
     const std::string server = to_string(Endpoint{session.key.server, session.key.server_port});
     if (!mode) {
-      add_cause({"unprotected", server, "the server is outside every protected prefix"}, start, end);
+      add_cause({"unprotected", server, "the server is outside every protected prefix"}, start, end, &session.key);
     } else if (*mode != rules::Mode::kEnforce) {
       add_cause(
           {"mode", server, fmt::format("nothing is dropped in the mode {}", format_enum(*mode, rules::kModeNames))},
-          start, end);
+          start, end, &session.key);
     } else if (const rules::CompiledService* service = rule_set.find_service(session.key).service) {
       for (std::string& cap : describe_caps(rule_set.get_spec(), *service, session))
-        add_cause({"limit", server, std::move(cap)}, start, end);
+        add_cause({"limit", server, std::move(cap)}, start, end, &session.key);
     }
   }
 
@@ -276,22 +302,16 @@ class CauseFinder {
     const auto is_matched = [&](const SessionSelector& flows) { return can_match(spec, rule.match, flows); };
     if (is_matched(query_.selector) &&
         (flows_.empty() || !rule.match.source.matches_all() || std::ranges::any_of(flows_, is_matched))) {
-      add_cause({"block", describe_destination(rule.match.destination), describe_block(rule)}, start, end);
+      const CauseKey key{"block", describe_destination(rule.match.destination), describe_block(rule)};
+      add_cause(key, start, end);
+      if (!rule.match.source.matches_all()) source_blocks_.insert(key);
     }
   }
 
-  /// Extends the last equal cause if the periods touch. Periods of one cause come in ascending order.
-  void add_cause(const CauseKey& key, WallTime start, WallTime end) {
-    if (start > end || start > query_.until || end < query_.since) return;
-    const auto [entry, is_new] = last_periods_.try_emplace(key);
-    auto& [index, last_end] = entry->second;
-    if (is_new || last_end < start) {
-      index = causes_.size();
-      causes_.push_back(
-          {{"kind", key[0]}, {"server", key[1]}, {"description", key[2]}, {"start", start.time_since_epoch().count()}});
-    }
-    last_end = std::max(last_end, end);
-    causes_[index]["end"] = last_end == WallTime::max() ? json() : json(last_end.time_since_epoch().count());
+  void add_cause(const CauseKey& key, WallTime start, WallTime end, const SessionKey* session = nullptr) {
+    if (start > end) return;
+    auto& sessions = periods_[key][{start, end}];
+    if (session != nullptr) sessions.push_back(session);
   }
 
   const CauseQuery& query_;
@@ -300,8 +320,10 @@ class CauseFinder {
   /// By the text of the server's address.
   std::map<std::string, std::vector<ModePeriod>> mode_periods_;
   WallTime first_list_time_ = WallTime::max();
-  json causes_ = json::array();
-  std::map<CauseKey, std::pair<size_t, WallTime>> last_periods_;
+  /// The starts and ends, also outside the query's period, each with the keys in `records_` that had the cause then.
+  std::map<CauseKey, std::map<std::pair<WallTime, WallTime>, std::vector<const SessionKey*>>> periods_;
+  /// The blocks whose source names the client.
+  std::set<CauseKey> source_blocks_;
 };
 
 }  // namespace
@@ -338,7 +360,7 @@ json find_causes(const CauseQuery& query, const storage::RuleStore& rule_store) 
   std::unique_ptr<const rules::RuleSet> compiled;
   for (size_t index = history.size(); index-- > 0;) {
     const WallTime end = index == 0 ? WallTime::max() : get_start(index - 1);
-    if (get_start(index) > query.until || end < query.since) continue;
+    if (query.report_progress) query.report_progress();
     if (const std::optional<replication::RuleSet> stored = rule_store.find_in_history(history[index].id.version)) {
       compiled = std::make_unique<const rules::RuleSet>(rules::decode(*stored->content), compiled.get());
       finder.add_rule_set(*compiled, get_start(index), end);

@@ -3,6 +3,7 @@
 /// them as site events.
 #pragma once
 
+#include <functional>
 #include <nlohmann/json_fwd.hpp>
 #include <span>
 #include <vector>
@@ -14,6 +15,8 @@
 namespace seawall {
 
 inline constexpr const char* kOverridesListed = "overrides_listed";
+/// find_causes explains only this many of the last records.
+inline constexpr size_t kExplainedSessionCountMax = 100;
 
 /// Returns an event that lists every override of `spec`. It makes the later events independent of the earlier ones,
 /// which may be deleted or were never recorded.
@@ -29,9 +32,12 @@ struct CauseQuery {
   storage::WallTime until;
   std::span<const storage::SessionRecord> records;
   std::span<const storage::SiteEvent> events;
+  /// Optional. It is called before each stored rule set is compiled.
+  std::function<void()> report_progress;
 };
 
-/// Returns an array of `start`, `end` (null while it applies), `kind`, `server` and `description`.
+/// Returns an array of `start`, `end` (null while it applies), `kind`, `server` and `description`. A block has
+/// `assumes_no_session` if it is listed only because `records` is empty, so that the client's server is unknown.
 nlohmann::json find_causes(const CauseQuery& query, const storage::RuleStore& rule_store);
 
 }  // namespace seawall

@@ -4,6 +4,7 @@
 #include "node/admin/session_queries.h"
 #include "node/history/history_causes.h"
 #include "node/history/history_recorder.h"
+#include "rules/syntax.h"
 #include "storage/history_query.h"
 
 namespace seawall {
@@ -23,6 +24,8 @@ struct HistoryRequest {
   WallTime until;
   bool has_client;
   bool lists_all_events;
+  /// If present, only the sessions of these tuples match.
+  std::optional<absl::flat_hash_set<SessionKey>> keys;
 };
 
 /// Only these can cost a client its packets or its session.
@@ -72,9 +75,27 @@ json format_events(std::span<const storage::SiteEvent> events, std::span<const s
   return std::vector(selected.rbegin(), selected.rend());
 }
 
+absl::flat_hash_set<SessionKey> parse_tuples(const json& tuples) {
+  const auto is_valid = [](const json& tuple) {
+    return tuple.is_array() && tuple.size() == 3 && std::ranges::all_of(tuple, &json::is_string);
+  };
+  if (!tuples.is_array() || !std::ranges::all_of(tuples, is_valid)) {
+    throw Error("the body must be an array of [PROTOCOL, CLIENT, SERVER]");
+  }
+  absl::flat_hash_set<SessionKey> keys;
+  for (const json& tuple : tuples) {
+    const Endpoint client = parse_endpoint(tuple[1].get<std::string>());
+    const Endpoint server = parse_endpoint(tuple[2].get<std::string>());
+    keys.insert({client.address, server.address, client.port, server.port,
+                 parse_enum(tuple[0].get<std::string>(), rules::kTransportNames)});
+  }
+  return keys;
+}
+
 json query_history(AdminApi& api, HistoryRecorder& recorder, const HistoryRequest& request, ProgressReply& reply) {
   constexpr double kDiskShare = 0.8;
   storage::HistoryQuery query(request.selector, request.since, request.until);
+  if (request.keys) query.select_keys(*request.keys);
   auto problems = recorder.read_blocks([&](const storage::HistoryBlock& block, double fraction) {
     query.add_block(block);
     reply.report_progress(kDiskShare * fraction);
@@ -87,14 +108,22 @@ json query_history(AdminApi& api, HistoryRecorder& recorder, const HistoryReques
   const auto listed = std::span(records).last(std::min(records.size(), request.limit));
   json sessions = json::array();
   for (const storage::SessionRecord& record : listed) sessions.push_back(format_record(record));
-  const CauseQuery cause_query{request.selector, request.since, request.until, listed, query.get_events()};
+  const CauseQuery cause_query{
+      request.selector, {}, request.until, listed, query.get_events(), [&] { reply.report_progress(1); }};
   const std::vector<replication::RuleSet> rule_history = api.get_rule_store().list_history();
   json events = format_events(query.get_events(), listed, request, problems);
   json gaps = json::array();
   for (const auto& [start, end] : query.get_gaps()) {
     gaps.push_back({{"start", format_time(start)}, {"end", format_time(end)}});
   }
-  return {{"causes", request.has_client ? find_causes(cause_query, api.get_rule_store()) : json::array()},
+  json causes = json::array();
+  json earlier_causes = json::array();
+  for (json& cause : request.has_client ? find_causes(cause_query, api.get_rule_store()) : json::array()) {
+    const bool is_earlier = !cause["end"].is_null() && cause["end"] < format_time(request.since);
+    (is_earlier ? earlier_causes : causes).push_back(std::move(cause));
+  }
+  return {{"causes", std::move(causes)},
+          {"earlier_causes", std::move(earlier_causes)},
           {"rules_start", rule_history.empty() ? json() : json(rule_history.back().push_time * 1000)},
           {"match_count", records.size()},
           {"sessions", std::move(sessions)},
@@ -112,17 +141,20 @@ WallTime parse_time(const HttpRequest& request, std::string_view name, WallTime 
 }  // namespace
 
 void add_history_endpoint(AdminApi& api, HistoryRecorder& recorder) {
-  api.add_route("GET", "/v1/sessions/history", [&](const HttpRequest& request, HttpResponse& response) {
+  const auto send_history = [&](const HttpRequest& request, HttpResponse& response) {
     request.refuse_unknown_parameters({"client", "server", "protocol", "limit", "since", "until", "all_events"});
-    const HistoryRequest parsed{parse_selector(request),
-                                parse_limit(request),
-                                parse_time(request, "since", {}),
-                                parse_time(request, "until", kWallTimeMax),
-                                request.find_parameter("client").has_value(),
-                                request.get_integer("all_events", 0) != 0};
+    const HistoryRequest parsed{
+        parse_selector(request),
+        parse_limit(request),
+        parse_time(request, "since", {}),
+        parse_time(request, "until", kWallTimeMax),
+        request.find_parameter("client").has_value(),
+        request.get_integer("all_events", 0) != 0,
+        request.method == "POST" ? std::optional(parse_tuples(request.parse_json())) : std::nullopt};
     ProgressReply reply(api, response);
     reply.send_result([&] { return query_history(api, recorder, parsed, reply); });
-  });
+  };
+  for (const char* method : {"GET", "POST"}) api.add_route(method, "/v1/sessions/history", send_history);
 }
 
 }  // namespace seawall

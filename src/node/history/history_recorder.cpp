@@ -8,6 +8,7 @@
 #include "node/history/history_causes.h"
 #include "rules/rule_set.h"
 #include "session/entry_codec.h"
+#include "storage/history_query.h"
 
 namespace seawall {
 namespace {
@@ -19,12 +20,21 @@ constexpr auto kBlockDuration = 100ms;
 constexpr auto kSyncInterval = 1s;
 constexpr size_t kBlockSizeMax = size_t{64} << 10U;
 constexpr size_t kPendingSizeMax = size_t{24} << 20U;
+/// An event of more services names none, and so applies to all.
+constexpr size_t kChangedServiceCountMax = 1024;
 
 /// The replication thread reads this for every batch, so it is the coarse clock, which is several times cheaper.
 storage::WallTime read_wall_clock() {
   timespec value{};
   clock_gettime(CLOCK_REALTIME_COARSE, &value);
   return storage::WallTime(std::chrono::seconds(value.tv_sec) + std::chrono::milliseconds(value.tv_nsec / 1'000'000));
+}
+
+storage::SiteEvent make_class_change_event(const std::set<Endpoint>& services) {
+  storage::SiteEvent event{read_wall_clock(), storage::kTimeoutClassesChanged, ""};
+  if (services.size() > kChangedServiceCountMax) return event;
+  for (const Endpoint& service : services) event.description += to_string(service) + " ";
+  return event;
 }
 
 }  // namespace
@@ -53,6 +63,15 @@ void HistoryRecorder::on_changes(ByteView added, ByteView removed) {
   ByteWriter(block.started_entries).write_raw(added);
   ByteWriter(block.ended_entries).write_raw(removed);
   pending_size_ += added.size() + removed.size();
+}
+
+void HistoryRecorder::on_class_changes(ByteView changed) {
+  if (!is_recording_) return;
+  const std::lock_guard lock(mutex_);
+  if (changed_services_.size() > kChangedServiceCountMax) return;
+  std::vector<SessionEntry> entries;
+  decode_entries(changed, {}, entries);
+  for (const SessionEntry& entry : entries) changed_services_.insert({entry.key.server, entry.key.server_port});
 }
 
 void HistoryRecorder::on_event(const replication::Event& event) {
@@ -111,6 +130,9 @@ void HistoryRecorder::write_pending_blocks(bool is_sync_due) {
   std::vector<HistoryBlock> blocks;
   {
     const std::lock_guard lock(mutex_);
+    if (!changed_services_.empty()) {
+      get_open_block().events.push_back(make_class_change_event(std::exchange(changed_services_, {})));
+    }
     // A sample of the cluster's clock. Only a block without events proves to a query that the tracker was recording.
     if (is_sync_due && context_.get_health(read_clock()) != Health::kDown && !get_open_block().events.empty()) {
       add_block(read_wall_clock());

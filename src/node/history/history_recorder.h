@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "io/disk/disk_file_system.h"
@@ -27,6 +28,7 @@ class HistoryRecorder final : public SessionListener {
 
   // The replication thread calls these.
   void on_changes(ByteView added, ByteView removed) override;
+  void on_class_changes(ByteView changed) override;
   void on_event(const replication::Event& event);
 
   /// Writes what is pending, then reads as storage::read_history does.
@@ -51,9 +53,11 @@ class HistoryRecorder final : public SessionListener {
   /// entry like an end. Only the replication thread uses it.
   bool is_reloading_ = false;
 
-  std::mutex mutex_;  ///< Guards the next two members. Never held during I/O.
+  std::mutex mutex_;  ///< Guards the next three members. Never held during I/O.
   std::vector<storage::HistoryBlock> pending_blocks_;
   size_t pending_size_ = 0;
+  /// The servers' endpoints at which a session has changed its timeout class since the last write.
+  std::set<Endpoint> changed_services_;
 
   std::timed_mutex writer_mutex_;  ///< Guards the next three members.
   storage::HistoryWriter writer_;

@@ -15,8 +15,13 @@ std::vector<RequestResult> apply_edits(const RuleEditBatch& batch, int64_t now, 
   for (const replication::SharedBytes& edit : batch.edits) {
     rules::ChangeResult result;
     try {
-      const rules::ChangeRequest request = rules::decode_request(*edit);
-      if (std::holds_alternative<rules::Push>(request.operation) && !results.empty()) break;
+      rules::ChangeRequest request = rules::decode_request(*edit);
+      const bool is_push = std::holds_alternative<rules::Push>(request.operation);
+      if (is_push && !results.empty()) break;
+      // A push must be able to replace a pending set, against which no node can check its sessions.
+      if (auto& check = request.session_check; is_push && check && check->version == batch.active_version) {
+        check->version = editor.get_spec().version;
+      }
       result = editor.apply_request(request, now);
     } catch (const DecodeError& error) {
       result = {rules::ChangeStatus::kInvalid, error.what()};
@@ -54,7 +59,15 @@ replication::RuleEditOutcome RuleBatchEditor::apply_batch(const RuleEditBatch& b
     rules::RuleEditor& editor = editor_.value();
     editor.raise_version(batch.version_min);
     replication::RuleEditOutcome outcome{.batch_id = batch.id, .results = apply_edits(batch, now, editor)};
-    if (editor.get_spec().version != base.id.version) outcome.rule_set = edited_rules_ = encode_edited_rules(editor);
+    if (editor.get_spec().version == base.id.version) return outcome;
+    edited_rules_ = encode_edited_rules(editor);
+    // A version without a record is the base under a new number.
+    if (const auto& records = editor.get_log().records;
+        records.empty() || records.back().version != edited_rules_.id.version) {
+      edited_rules_.author = "seawall";
+      edited_rules_.push_time = now;
+    }
+    outcome.rule_set = edited_rules_;
     return outcome;
   } catch (const std::exception& error) {
     editor_.reset();  // It may hold a part of the batch.

@@ -42,6 +42,18 @@ void FilterWorker::process_datagrams(std::span<const Datagram> datagrams, const 
   context_.overload_level = overload_detector_.update_level(view.now, port_->get_backlog_age(), datagrams.size());
   sampler_registry_.refresh_list(samplers_, sampler_generation_);
   output_count_ = 0;
+  input_age_monitor_.begin_batch(view.now, datagrams.size());
+  for (ObserverMode mode = view.observer_mode; !datagrams.empty();) {
+    const std::span<const Datagram> run = input_age_monitor_.take_run(datagrams, *port_, view.rules, mode);
+    context_.observer_mode = mode;
+    process_run(run, view);
+  }
+  if (output_count_ == 0) return;
+  port_->send_flows({output_.data(), output_count_}, {output_flow_hashes_.data(), output_count_}, view.next_hop);
+  send_failure_count_.set(port_->get_counters().send_failure_count);
+}
+
+void FilterWorker::process_run(std::span<const Datagram> datagrams, const BatchView& view) {
   std::array<ByteView, filter::Filter::kBatchSizeMax> batch;
   size_t batch_size = 0;
   const Endpoint* listed_source = nullptr;
@@ -58,9 +70,6 @@ void FilterWorker::process_datagrams(std::span<const Datagram> datagrams, const 
   }
   if (batch_size != 0) process_batch({batch.data(), batch_size}, view);
   classify_pending_datagrams(view);
-  if (output_count_ == 0) return;
-  port_->send_flows({output_.data(), output_count_}, {output_flow_hashes_.data(), output_count_}, view.next_hop);
-  send_failure_count_.set(port_->get_counters().send_failure_count);
 }
 
 void FilterWorker::process_batch(std::span<const ByteView> datagrams, const BatchView& view) {

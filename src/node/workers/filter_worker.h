@@ -14,6 +14,7 @@
 #include "filter/sampler.h"
 #include "io/datagram/datagram_port.h"
 #include "node/soft_state/filter_soft_state.h"
+#include "node/workers/input_age_monitor.h"
 #include "node/workers/worker_context.h"
 
 namespace seawall {
@@ -46,6 +47,8 @@ class FilterWorker {
 
   void update_context(const BatchView& view);
   void process_datagrams(std::span<const Datagram> datagrams, const BatchView& view);
+  /// `context_.observer_mode` applies to all of `datagrams`.
+  void process_run(std::span<const Datagram> datagrams, const BatchView& view);
   /// Sheds load if necessary. What remains is classified once it fills a batch.
   void process_batch(std::span<const ByteView> datagrams, const BatchView& view);
   void classify_pending_datagrams(const BatchView& view);
@@ -53,6 +56,7 @@ class FilterWorker {
   void classify_datagrams(std::span<const ByteView> datagrams, const BatchView& view);
 
   std::unique_ptr<DatagramPort> port_;
+  InputAgeMonitor input_age_monitor_;
   filter::Filter filter_;
   filter::LoadShedder shedder_;
   filter::OutputHasher output_hasher_;

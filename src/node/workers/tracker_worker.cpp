@@ -22,6 +22,8 @@ constexpr Duration kBusyReadInterval = 600us;
 constexpr Duration kRateSampleInterval = 50ms;
 /// Resending pauses from this backlog on, because a full queue would lose the packets of newer handshakes.
 constexpr Duration kResendBacklogAgeMax = 40ms;
+/// From the failure of a link until BatchView::silent_trackers shows it.
+constexpr Duration kSilenceDetectionDelayMax = 200ms;
 constexpr Duration kStallDurationMin = 200ms;
 constexpr Duration kStallRecoveryDuration = 1s;
 /// Within one iteration, summaries are confirmed in batches of at least this size, so that their cache misses overlap.
@@ -80,7 +82,11 @@ void TrackerWorker::run_until_stopped(WorkerHandle& handle) {
       queue->consume_all([&](const SessionKey& key) { confirmer_.record_companion(key, view.now); });
     }
     const uint64_t previous_shed_count = counters_[Counter::kSummariesShed];
-    process_mirror(mirrored, view, handle);
+    input_age_monitor_.begin_batch(view.now, mirrored.size());
+    observer_mode_ = view.observer_mode;
+    for (auto remaining = mirrored; !remaining.empty();) {
+      process_mirror(input_age_monitor_.take_run(remaining, *mirror_port_, view.rules, observer_mode_), view, handle);
+    }
     // Other workers send about as many summaries as this one creates, and a batch of them is far larger.
     const auto summaries = summary_port_->receive(0ns);
     process_summaries(summaries, view);
@@ -120,10 +126,23 @@ void TrackerWorker::follow_view(const BatchView& view) {
   if (view.now - previous_batch_time_ > kStallDurationMin) late_until_ = view.now + kStallRecoveryDuration;
   discard_outdated_output(previous_batch_time_, view.now, view);
   previous_batch_time_ = view.now;
+  if (silent_trackers_ != view.silent_trackers) follow_silent_trackers(view);
   if (cluster_generation_ == view.cluster_generation && usable_trackers_ == view.usable_trackers) return;
   cluster_generation_ = view.cluster_generation;
   usable_trackers_ = view.usable_trackers;
   router_.set_trackers(*view.cluster, usable_trackers_, view.now);
+}
+
+void TrackerWorker::follow_silent_trackers(const BatchView& view) {
+  for (const NodeConfig& node : view.cluster->nodes) {
+    if (silent_trackers_[node.id] == view.silent_trackers[node.id]) continue;
+    if (view.silent_trackers[node.id]) {
+      silence_starts_.at(node.id) = view.now - kSilenceDetectionDelayMax;
+    } else if (!is_busy_ && !shedder_.is_active()) {  // In a flood, resending could prolong the owner's overload.
+      router_.start_resending(node, silence_starts_.at(node.id), view.now);
+    }
+  }
+  silent_trackers_ = view.silent_trackers;
 }
 
 void TrackerWorker::discard_outdated_output(Instant stall_start, Instant now, const BatchView& view) {
@@ -161,7 +180,7 @@ void TrackerWorker::process_mirror(std::span<const Datagram> datagrams, const Ba
 
 void TrackerWorker::process_payloads(std::span<const ByteView> payloads, const BatchView& view) {
   const auto summaries =
-      intake_.process_datagrams(payloads, view.rules, view.observer_mode, shedder_.is_active() ? &shedder_ : nullptr);
+      intake_.process_datagrams(payloads, view.rules, observer_mode_, shedder_.is_active() ? &shedder_ : nullptr);
   const auto restored =
       shedder_.is_active() ? shedder_.finish_batch(summaries) : std::span<const tracker::FlowSummary>();
   if (!is_mirror_outdated_ && !intake_.get_requests().empty()) queue_expected_replies(view.now);

@@ -8,6 +8,7 @@
 
 #include "io/datagram/datagram_port.h"
 #include "node/soft_state/tracker_soft_state.h"
+#include "node/workers/input_age_monitor.h"
 #include "node/workers/worker_context.h"
 #include "tracker/confirmer.h"
 #include "tracker/mirror_intake.h"
@@ -54,6 +55,8 @@ class TrackerWorker {
  private:
   void sample_summary_rate(Instant now);
   void follow_view(const BatchView& view);
+  /// Resends to each tracker whose silence has ended the summaries that it may have missed.
+  void follow_silent_trackers(const BatchView& view);
   /// Discards the unsent summaries and confirmations of the flows whose idle timeout has passed since `stall_start`.
   /// Other trackers may have established those flows, and their sessions may have expired.
   void discard_outdated_output(Instant stall_start, Instant now, const BatchView& view);
@@ -72,6 +75,8 @@ class TrackerWorker {
   const SessionTable& table_;
   std::unique_ptr<DatagramPort> mirror_port_;
   std::unique_ptr<DatagramPort> summary_port_;
+  InputAgeMonitor input_age_monitor_;
+  ObserverMode observer_mode_;  ///< For the datagrams of the current process_mirror call.
   tracker::Counters counters_;
   tracker::MirrorIntake intake_;
   tracker::SummaryRouter router_;
@@ -86,6 +91,8 @@ class TrackerWorker {
 
   std::optional<uint64_t> cluster_generation_;
   std::bitset<kNodeCountMax> usable_trackers_;
+  std::bitset<kNodeCountMax> silent_trackers_;
+  std::array<Instant, kNodeCountMax> silence_starts_{};  ///< By node id.
   Instant previous_batch_time_;
   Instant late_until_;  ///< Before this, input may have waited in a socket during a stall.
   /// The port has not been empty since a stall of at least the shortest idle timeout. Until it is, or until

@@ -47,6 +47,8 @@ struct BatchView {
   bool has_quorum = false;
   /// The trackers that may own half-open flows, by node id.
   std::bitset<kNodeCountMax> usable_trackers;
+  /// The trackers that summaries may currently not reach, by node id.
+  std::bitset<kNodeCountMax> silent_trackers;
   /// The current nodes, which can differ from the cluster file's. Valid until the next begin_batch().
   const ClusterConfig* cluster = nullptr;
   /// Changes whenever `*cluster` does.

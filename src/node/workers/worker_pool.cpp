@@ -1,7 +1,10 @@
 #include "node/workers/worker_pool.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <boost/lockfree/spsc_queue.hpp>
+#include <cstdlib>
 #include <future>
 #include <limits>
 #include <thread>
@@ -11,6 +14,20 @@
 
 namespace seawall {
 namespace {
+
+/// Ends the process unless `exit_future` is ready within 5 s. A thread cannot be cancelled, and a clean stop would free
+/// state that the worker still uses. Counts polls, so that a pause of the whole process does not use up the timeout.
+void require_worker_exit(const std::future<void>& exit_future, size_t worker_index) {
+  constexpr std::chrono::seconds kExitTimeout{5};
+  constexpr std::chrono::milliseconds kExitPollInterval{100};
+  for (int64_t poll_count = 0; poll_count < kExitTimeout / kExitPollInterval; ++poll_count) {
+    if (exit_future.wait_for(kExitPollInterval) == std::future_status::ready) return;
+  }
+  spdlog::error("worker-{} has not stopped within {} s, so the process exits without a clean stop", worker_index,
+                kExitTimeout.count());
+  std::this_thread::sleep_for(kExitPollInterval);  // The log is asynchronous, and a flush could block.
+  std::_Exit(EXIT_FAILURE);
+}
 
 constexpr size_t kSessionQueueCapacity = size_t{1} << 16;
 /// Ordinary bursts stay below this.
@@ -50,6 +67,7 @@ class WorkerPool::Worker final : public WorkerHandle {
              .filters_in_use = state.lease.filters_in_use,
              .has_quorum = state.lease.has_tracker_quorum,
              .usable_trackers = state.lease.usable_trackers,
+             .silent_trackers = state.lease.silent_trackers,
              .cluster = state.cluster.get(),
              .cluster_generation = state.cluster_generation,
              .next_hop = pool_.next_hop_selector_.get_next_hop(),
@@ -85,6 +103,7 @@ class WorkerPool::Worker final : public WorkerHandle {
 
   Progress progress;
   boost::lockfree::spsc_queue<ConfirmedSession> sessions;
+  std::future<void> exit_future;
   std::jthread thread;
 
  private:
@@ -124,9 +143,13 @@ void WorkerPool::start_workers(const std::function<void(WorkerHandle&)>& run_wor
       if (!node_.cores.empty()) pin_thread(node_.cores[index % node_.cores.size()]);
     });
     auto configured = configure.get_future();
-    worker->thread = std::jthread([&handle = *worker, run_worker, configure = std::move(configure)]() mutable {
+    std::promise<void> exit_promise;
+    worker->exit_future = exit_promise.get_future();
+    worker->thread = std::jthread([&handle = *worker, run_worker, configure = std::move(configure),
+                                   exit_promise = std::move(exit_promise)]() mutable {
       configure();
       run_worker(handle);
+      exit_promise.set_value();
     });
     configured.get();
   }
@@ -135,6 +158,7 @@ void WorkerPool::start_workers(const std::function<void(WorkerHandle&)>& run_wor
 void WorkerPool::stop_workers() {
   is_running_ = false;
   for (const auto& worker : workers_) {
+    if (worker->thread.joinable()) require_worker_exit(worker->exit_future, worker->get_index());
     worker->thread = {};
     worker->progress.generation = std::numeric_limits<uint64_t>::max();
     worker->progress.passed = Instant::max();

@@ -40,6 +40,7 @@ class WorkerPool {
 
   void start_workers(const std::function<void(WorkerHandle&)>& run_worker);
   /// Returns when every worker has. Stopped workers have passed every instant and released every state.
+  /// Ends the process with exit code 1 if a worker has not returned after 5 s.
   void stop_workers();
 
   // ---- The replication thread ----

@@ -32,6 +32,7 @@ bool adopt_checkpoint(Store& store, SessionTable& table, ByteView checkpoint, co
   store.start_snapshot(start->state, /*is_from_disk=*/true);
   store.finish_image({start->state.chain.tip, digest});
   store.restore_ring(intact_incarnation);
+  store.adopt_extra_sessions();
   return true;
 }
 

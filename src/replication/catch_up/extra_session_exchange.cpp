@@ -18,11 +18,21 @@ void merge_set_ids(std::vector<uint64_t>& target, const std::vector<uint64_t>& s
   target = std::move(merged);
 }
 
+/// View::id is random, so the ids of two views, and random ids, do not collide.
+uint64_t compute_set_id(const Version& version) { return version.view.id + version.index; }
+
+/// Returns true if `set_id` is the result of compute_set_id for a version of `chain`.
+bool contains_set_id(const ViewChain& chain, uint64_t set_id) {
+  return std::ranges::any_of(
+      chain.links, [&](const ViewChain::Link& link) { return chain.contains({link.view, set_id - link.view.id}); });
+}
+
 }  // namespace
 
 ExtraSessionExchange::ExtraSessionExchange(Core& core)
     : table_(core.table),
       environment_(core.environment),
+      counters_(core.counters),
       clock_(core.clock),
       store_(core.store),
       peers_(core.peers),
@@ -51,8 +61,29 @@ void ExtraSessionExchange::handle_part(NodeId source, const ExtraSessionPart& pa
 void ExtraSessionExchange::update_set_ids() {
   const bool is_full = local_.extra_set_ids.size() > kSetIdCountMax;
   if (is_full || (local_.summary.is_current && !local_.summary.has_extra_sessions)) local_.extra_set_ids.clear();
+  if (store_.get_phase() == Store::Phase::kRestored) restored_chain_ = store_.get_state().chain;
+  if (counters_.divergences != 0) restored_chain_ = {};
   const uint64_t previous_count = std::exchange(extra_set_count_, store_.get_extra_set_count());
-  if (is_full || previous_count != extra_set_count_) merge_set_ids(local_.extra_set_ids, {environment_.draw_token()});
+  if (is_full || previous_count != extra_set_count_) {
+    // The restored version does not include the extra sessions of the previous process.
+    const bool is_restored_set =
+        !is_full && previous_count == 0 && restored_chain_.tip.is_set() && !store_.has_adopted_extra_sessions();
+    merge_set_ids(local_.extra_set_ids,
+                  {is_restored_set ? compute_set_id(restored_chain_.tip) : environment_.draw_token()});
+  }
+  if (store_.is_verified() && local_.extra_set_ids.empty()) restored_chain_ = {};
+  adopt_ancestor_set_ids();
+}
+
+void ExtraSessionExchange::adopt_ancestor_set_ids() {
+  if (!restored_chain_.tip.is_set()) return;
+  for (const RosterEntry& node : peers_.get_roster().nodes) {
+    if (!must_fetch_from(node.id)) continue;
+    for (const uint64_t set_id : get_set_ids(node.id)) {
+      if (local_.extra_set_ids.size() < kSetIdCountMax && contains_set_id(restored_chain_, set_id))
+        merge_set_ids(local_.extra_set_ids, {set_id});
+    }
+  }
 }
 
 void ExtraSessionExchange::start_transfer(NodeId holder) {

@@ -13,8 +13,11 @@ namespace seawall::replication {
 /// filter that is not current fetches them from each such node on its branch, one partition at a time. They are then
 /// its own extra sessions: it forwards them, offers them to other filters and resubmits them.
 ///
-/// A node names the extra sessions that a reload has kept with a random set id. A complete transfer adds the ids that
+/// A node names the extra sessions that a reload has kept with a set id. A complete transfer adds the ids that
 /// the holder had at its start. The ids thus show which of two filters has all extra sessions of the other.
+///
+/// The id of a table that was restored at the start encodes its version, and any other id is random. A restored table
+/// includes the sessions of its ancestors, so its node adds their ids without a transfer.
 class ExtraSessionExchange {
  public:
   explicit ExtraSessionExchange(Core& core);
@@ -39,14 +42,17 @@ class ExtraSessionExchange {
 
   [[nodiscard]] bool must_fetch_from(NodeId node) const;
   [[nodiscard]] const SetIds& get_set_ids(NodeId node) const { return peers_.get_peer(node).extra_set_ids; }
-  /// Draws a set id after a reload that kept extra sessions.
+  /// Adds a set id after a reload that kept extra sessions.
   void update_set_ids();
+  /// Adds the peers' set ids that encode a version of `restored_chain_`.
+  void adopt_ancestor_set_ids();
   void start_transfer(NodeId holder);
   /// Restarts a transfer whose holder has gained a set that no running transfer will bring.
   void restart_outdated_transfers();
 
   const SessionTable& table_;
   Environment& environment_;
+  const Counters& counters_;
   Clock& clock_;
   Store& store_;
   const PeerTable& peers_;
@@ -54,6 +60,8 @@ class ExtraSessionExchange {
   Outbox& outbox_;
   std::map<NodeId, Transfer> transfers_;
   uint64_t extra_set_count_ = 0;
+  /// The ancestry of the restored table. Empty after a divergence, and once a verified table has no set id.
+  ViewChain restored_chain_;
   Instant step_time_ = kNever;
 };
 

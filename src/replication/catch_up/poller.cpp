@@ -98,7 +98,8 @@ NodeSet Poller::select_searched_nodes() const {
   for (size_t index = 0; index < std::min(kSearchNodeCount, candidates.size()); ++index) {
     selected.set(candidates[(peers_.get_local_id() + step_count * kSearchNodeCount + index) % candidates.size()]);
   }
-  return selected;
+  // A filter may have withdrawn for one of these, and returns as soon as that one is silent.
+  return selected | local_.superset_holders;
 }
 
 const SiteHealth& Poller::get_site_health() {

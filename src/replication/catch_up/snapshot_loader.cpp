@@ -62,6 +62,11 @@ bool SnapshotLoader::prepare_store(const SnapshotStart& start) {
   if (is_capacity_too_low_ || view_.is_primary()) return false;
   if (store_.has_version() && store_.get_applied() != transfer_->applied_at_request) return false;
   const bool donor_wins = transfer_->donor_wins || start.primary_view == view_.get_fence();
+  // Other voters may be about to return with the same image; see Store::has_shared_image.
+  if (!donor_wins && !view_.find_primary() && peers_.is_voter(peers_.get_local_id()) &&
+      store_.has_unrelated_image(start.state.chain)) {
+    return false;
+  }
   if (donor_wins || store_.get_merged() <= start.state.chain.tip) return true;
   // The donor is behind. Only a node that holds nothing but part of a snapshot starts again from it.
   if (store_.was_verified() || store_.has_version()) return false;
@@ -162,22 +167,24 @@ std::optional<std::string_view> SnapshotLoader::find_expired_timeout() const {
   if (clock_.is_recent(progress_time_, 2 * kPollInterval)) return std::nullopt;
   const NodeId donor_id = transfer_->donor;
   const Peer& donor = peers_.get_peer(donor_id);
-  Duration stall_timeout = kStallTimeout;
   if (store_.get_phase() <= Store::Phase::kLoading && donor.summary.is_verified) {
     // A restart discards the received partitions and the replies in flight, and gains nothing with the same donor.
     const bool has_other_donor = donor_selector_.select_donor(donor_id).value_or(donor_id) != donor_id;
     if (!has_other_donor && clock_.is_recent(progress_time_, kStallTimeoutMax)) return std::nullopt;
-    // The other donors may be as slow. The timeout grows with the time spent loading, so that one transfer finishes.
-    if (transfer_->has_started && load_start_time_ != kNever) {
-      stall_timeout = std::clamp(progress_time_ - load_start_time_, kStallTimeout, kStallTimeoutMax);
-    }
   }
   // A transfer that has not begun loses nothing by changing its donor.
   const bool can_donate = peers_.can_fetch_from(donor_id) && donor.summary.applied.is_set();
   if (!transfer_->has_started && !can_donate) return "the donor is unavailable";
-  if (clock_.has_elapsed(progress_time_, stall_timeout)) return "the transfer stalled";
+  if (clock_.has_elapsed(progress_time_, compute_stall_timeout())) return "the transfer stalled";
   if (is_donor_silent()) return "the donor stopped answering";
   return std::nullopt;
+}
+
+/// The other donors may be as slow. The timeout grows with the time spent loading, so that one transfer finishes.
+Duration SnapshotLoader::compute_stall_timeout() const {
+  const bool is_loading = transfer_ && transfer_->has_started && store_.get_phase() <= Store::Phase::kLoading;
+  if (!is_loading || load_start_time_ == kNever) return kStallTimeout;
+  return std::clamp(progress_time_ - load_start_time_, kStallTimeout, kStallTimeoutMax);
 }
 
 bool SnapshotLoader::is_donor_silent() const {

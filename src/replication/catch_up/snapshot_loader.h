@@ -34,6 +34,8 @@ class SnapshotLoader {
   /// Returns true if the current donor has sent nothing for kResponseTimeout.
   [[nodiscard]] bool is_donor_silent() const;
   [[nodiscard]] Instant get_progress_time() const { return progress_time_; }
+  /// Returns how long after get_progress_time() the transfer counts as stalled.
+  [[nodiscard]] Duration compute_stall_timeout() const;
   [[nodiscard]] std::optional<double> get_fraction() const;
   /// Returns true if the last donor's cluster has more capacity than this node.
   [[nodiscard]] bool is_capacity_too_low() const { return is_capacity_too_low_; }

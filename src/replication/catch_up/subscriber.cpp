@@ -95,8 +95,12 @@ void Subscriber::handle_reply(NodeId source, const Reply& reply) {
 }
 
 /// A voter keeps more of the log than a filter, so it may still have the position that the filter `source` lacks.
+/// An intact voter tries that after any node without a vote, because a snapshot below its tail ends its intactness.
 bool Subscriber::try_voters_first(NodeId source) {
-  if (!peers_.is_filter(peers_.get_local_id()) || !peers_.is_filter(source) || loader_.get_donor()) return false;
+  const bool prefers_voter = peers_.is_filter(peers_.get_local_id())
+                                 ? peers_.is_filter(source)
+                                 : store_.is_intact() && !peers_.is_voter(source) && !pinned_source_;
+  if (!prefers_voter || loader_.get_donor()) return false;
   const Version& applied = store_.get_applied();
   if (std::exchange(refused_version_, applied) != applied) refusal_time_ = clock_.get_now();
   return selector_.try_switch_to_voter() || clock_.is_recent(refusal_time_, kPeerTimeout);

@@ -52,11 +52,28 @@ bool CatchUpGate::is_replacement(NodeId node) const {
   return is_serving_filter(node) && (!routing || (local_.routing.usable_routers & ~routing->usable_routers) == 0);
 }
 
+/// A holder may be the only filter in use, so this one must return before BFD detects the holder's failure. A silence
+/// counts only up to the previous update, because later messages may be unread after a stall of this thread.
+void CatchUpGate::record_silent_holders() {
+  const Instant read_time = std::exchange(update_time_, clock_.get_now());
+  for (const NodeId filter : peers_.get_filters()) {
+    if (!local_.superset_holders.test(filter)) continue;
+    const Peer& peer = peers_.get_peer(filter);
+    const Duration detection_time = peer.summary.routing ? peer.summary.routing->detection_time : Duration::zero();
+    const Duration timeout = std::max(detection_time, 3 * kPollInterval) - kPollInterval;
+    if (read_time >= peer.summary_time + timeout) silence_times_[filter] = clock_.get_now();
+  }
+}
+
 NodeSet CatchUpGate::find_better_holders() const {
   NodeSet holders;
   for (const NodeId filter : peers_.get_filters()) {
     const Summary& summary = peers_.get_peer(filter).summary;
-    holders.set(filter, local_.superset_holders.test(filter) && is_replacement(filter) &&
+    // The first replies after a pause can still name a BFD session that has failed during it.
+    const auto silence = silence_times_.find(filter);
+    const bool was_silent = silence != silence_times_.end() && clock_.is_recent(silence->second, kPollInterval);
+    holders.set(filter, local_.superset_holders.test(filter) && is_replacement(filter) && !was_silent &&
+                            summary.stop_kind.value_or(StopKind::kPlanned) != StopKind::kUnplanned &&
                             summary.applied >= store_.get_last_insert() &&
                             summary.running_rule_version >= local_.summary.running_rule_version);
   }
@@ -115,6 +132,7 @@ void CatchUpGate::update_gate() {
   // Filters that return together get time to catch up, so that the best one comes into use first.
   const bool has_waited =
       is_last_filter_ || (open_time_ != kNever && clock_.has_elapsed(open_time_, choose_return_delay()));
+  record_silent_holders();
   if (local_.superset_holders.none()) no_superset_time_ = now;
   const bool has_better_holder = clock_.has_elapsed(no_superset_time_, kPeerTimeout) && find_better_holders().any();
   has_withdrawn_for_holder_ =

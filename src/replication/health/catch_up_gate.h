@@ -46,6 +46,7 @@ class CatchUpGate {
   [[nodiscard]] bool is_serving_filter(NodeId node) const;
   /// Returns true if `node` is a serving filter that every router of this one can use.
   [[nodiscard]] bool is_replacement(NodeId node) const;
+  void record_silent_holders();
   /// Returns the replacements that have all the sessions and rules of this node, and extra sessions that it lacks.
   [[nodiscard]] NodeSet find_better_holders() const;
   [[nodiscard]] bool must_withdraw() const;
@@ -69,6 +70,9 @@ class CatchUpGate {
   bool is_last_filter_ = false;
   /// When this node last was fetching from none of LocalState::superset_holders.
   Instant no_superset_time_ = kNever;
+  /// When each of LocalState::superset_holders was last found silent.
+  std::map<NodeId, Instant> silence_times_;
+  Instant update_time_ = kNever;
   /// The gate has closed for a better holder. Until all transfers have ended, it then waits only for such holders.
   bool has_withdrawn_for_holder_ = false;
 };

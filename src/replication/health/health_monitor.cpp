@@ -21,7 +21,9 @@ std::string_view to_string(UnreadyStep step) {
                                      "collecting sessions and rules",
                                      "not running the active rule set",
                                      "waiting for the other filters",
-                                     "the MTU toward the routers is below the voters'; raise it to 1600"};
+                                     "the MTU toward the routers is below the voters'; raise it to 1600",
+                                     "lost repeatedly while the table is nearly full; it joins after a probation of 5 "
+                                     "s, doubled for each further loss"};
   return kTexts.at(static_cast<size_t>(step));
 }
 
@@ -35,6 +37,7 @@ HealthMonitor::HealthMonitor(Core& core, MirrorMonitor& mirror_monitor)
       outbox_(core.outbox),
       freshness_(core),
       gate_(core),
+      rejoin_backoff_(core),
       mirror_monitor_(mirror_monitor),
       last_proof_time_(core.clock.get_now()),
       stale_session_time_(core.clock.get_now()),
@@ -73,6 +76,7 @@ void HealthMonitor::update_health() {
   }
   local_.clear_dirty_until = std::max(lease.member_until, basis_ + kCurrentLease);
   update_site(lease);
+  rejoin_backoff_.update_backoff(site_);
   update_join_request();
 
   const Instant rule_deadline = compute_rule_deadline(was_ready);
@@ -129,7 +133,7 @@ UnreadyStep HealthMonitor::find_unready_step() const {
   if (store_.get_phase() == Store::Phase::kLoading) return kLoadingSnapshot;
   if (!store_.is_verified()) return kVerifyingTable;
   if (!local_.summary.is_current) return kBecomingCurrent;
-  if (!local_.is_member()) return kJoining;
+  if (!local_.is_member()) return rejoin_backoff_.is_active() ? kRejoinBackoff : kJoining;
   if (has_low_link_mtu()) return kLowLinkMtu;
   if (peers_.is_voter(peers_.get_local_id()) && !store_.is_intact()) return kBecomingIntact;
   return store_.get_state().awaited_nodes.any() ? kCollectingSessions : kNone;
@@ -162,8 +166,8 @@ void HealthMonitor::update_join_request() {
   // A drained process that was lost rejoins, because only its report ends the hold. A stalled one would stop the ticks.
   const bool was_lost =
       store_.get_state().members.at(peers_.get_local_id()).lost_incarnation == local_.summary.incarnation;
-  const bool may_join =
-      !is_worker_stalled_ && (!local_.summary.is_draining || (was_lost && !local_.report.requests_leave));
+  const bool may_join = !is_worker_stalled_ && !rejoin_backoff_.is_active() &&
+                        (!local_.summary.is_draining || (was_lost && !local_.report.requests_leave));
   const bool requests_join =
       peers_.is_listed(peers_.get_local_id()) && local_.summary.is_current && !local_.is_member() && may_join;
   if (!std::exchange(local_.report.requests_join, requests_join) && requests_join) outbox_.request_poll();
@@ -200,11 +204,32 @@ void HealthMonitor::update_site(Lease& lease) {
   if (!source) site_.drained_filters.reset();  // They may have returned since.
   lease.usable_trackers = site_.usable_trackers;
   if (peers_.is_filter(peers_.get_local_id())) return;
+  lease.silent_trackers = update_silent_trackers();
   // A tracker that is cut off from the primary stays in the mirror until it is lost. The primary then excludes both
   // of them, and this arrives at the same owners without its reply.
   const NodeSet connected_trackers = update_tracker_links();
   if (local_.is_partly_connected && source != view_.find_primary()) lease.usable_trackers = connected_trackers;
   if (!source || lease.usable_trackers.none()) lease.usable_trackers = NodeSet().set(peers_.get_local_id());
+}
+
+NodeSet HealthMonitor::update_silent_trackers() {
+  constexpr Duration kSilenceTimeout = kPollInterval * 7 / 4;  // One lost poll or reply exceeds it.
+  const NodeId local_id = peers_.get_local_id();
+  NodeSet trackers;
+  for (const RosterEntry& node : peers_.get_roster().nodes) {
+    if (node.kind == NodeKind::kFilter || node.id == local_id) continue;
+    const Peer& peer = peers_.get_peer(node.id);
+    // Only voters reply to every node. Two trackers without a vote poll each other at half the rate.
+    const bool is_voter = node.kind == NodeKind::kVoter;
+    const Instant arrival_time = is_voter ? peer.answered_poll_time + peer.round_trip : peer.summary_time;
+    const Duration timeout = is_voter || peers_.is_voter(local_id) ? kSilenceTimeout : 2 * kSilenceTimeout;
+    TrackerLink& link = tracker_links_.at(node.id);
+    if (clock_.has_elapsed(std::exchange(link.arrival_time, arrival_time), timeout))
+      link.overdue_time = clock_.get_now();
+    // The bit stays set until even an idle worker has read it.
+    trackers.set(node.id, clock_.is_recent(link.overdue_time, kPollInterval));
+  }
+  return trackers;
 }
 
 NodeSet HealthMonitor::update_tracker_links() {

@@ -6,6 +6,7 @@
 #include "replication/health/catch_up_gate.h"
 #include "replication/health/freshness.h"
 #include "replication/health/mirror_monitor.h"
+#include "replication/health/rejoin_backoff.h"
 
 namespace seawall::replication {
 
@@ -25,6 +26,7 @@ enum class UnreadyStep : uint8_t {
   kActivatingRules,
   kWaitingForFilters,
   kLowLinkMtu,
+  kRejoinBackoff,
 };
 
 std::string_view to_string(UnreadyStep step);
@@ -51,6 +53,11 @@ class HealthMonitor {
   [[nodiscard]] NodeSet find_peers_ahead() const { return gate_.find_peers_ahead(); }
 
  private:
+  struct TrackerLink {
+    Instant arrival_time = kNever;  ///< Of the last message that showed the link to work.
+    Instant overdue_time = kNever;  ///< When the next one was last found overdue.
+  };
+
   [[nodiscard]] UnreadyStep find_unready_step() const;
   /// The interface silently drops frames above its MTU. The routers' MTU is unknown, so that of most voters stands for
   /// it.
@@ -65,6 +72,7 @@ class HealthMonitor {
   /// drained, and a ready filter does not count one that a voter reports as unrouted.
   [[nodiscard]] uint32_t count_filters_in_use(bool is_ready) const;
   void update_site(Lease& lease);
+  NodeSet update_silent_trackers();
   /// Updates LocalState::is_partly_connected. Of the other trackers that another voter names as usable, returns those
   /// that this one hears and, unless that leaves none, that hear all the others.
   NodeSet update_tracker_links();
@@ -79,11 +87,13 @@ class HealthMonitor {
   Outbox& outbox_;
   Freshness freshness_;
   CatchUpGate gate_;
+  RejoinBackoff rejoin_backoff_;
   MirrorMonitor& mirror_monitor_;
   /// When a router may last have had the `ready` session of the previous process.
   Instant last_proof_time_;  ///< The highest basis so far, or the start of this process.
   Instant stale_session_time_;
   Lease lease_;
+  std::array<TrackerLink, kNodeCountMax> tracker_links_;
   SiteHealth site_;
   Instant basis_ = kNever;
   /// When a new session could last have reached this node.

@@ -16,6 +16,8 @@ void MirrorMonitor::handle_confirmed_flows(std::span<const SessionEntry> entries
   constexpr size_t kCountedFlowCountMax = 1024;
   if (counted_flow_hashes_.size() >= kCountedFlowCountMax) counted_flow_hashes_.clear();
   for (const SessionEntry& entry : entries) {
+    // A replay of summaries confirms established flows again, without any packet on a mirror link.
+    if (const auto session = table_.find(entry.key); session && session->is_live) continue;
     const bool is_new = counted_flow_hashes_.size() >= kCountedFlowCountMax ||
                         counted_flow_hashes_.insert(hash_session_key(table_.get_key_hash(), entry.key)).second;
     local_.confirmed_flow_count += is_new ? 1 : 0;

@@ -41,6 +41,7 @@ struct RuleEditBatch {
   RuleSet base;
   uint64_t version_min = 0;  ///< If the base's version is lower, its content takes this number before the edits apply.
   std::vector<SharedBytes> edits;
+  uint64_t active_version = 0;  ///< Below the base's version if the batch replaces a set that cannot be activated.
 };
 
 struct RuleEditOutcome {

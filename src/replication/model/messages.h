@@ -26,6 +26,11 @@ enum class ImageState : uint8_t {
   kCommitted,
 };
 
+enum class StopKind : uint8_t {
+  kPlanned,
+  kUnplanned,  ///< See Replica::start_shutdown.
+};
+
 /// What a node says about itself in every poll, reply and election message.
 struct Summary {
   uint64_t incarnation = 0;
@@ -69,10 +74,12 @@ struct Summary {
   /// See Store::get_retained_incarnation. Only a voter that is not intact, and has the newest rule set on disk, names
   /// one.
   Version2Field<uint64_t> retained_incarnation;
-  /// See Replica::start_shutdown.
-  Version2Field<bool> is_drain_unplanned;
+  /// Set while the process is draining in order to exit.
+  Version2Field<StopKind> stop_kind;
 
-  [[nodiscard]] bool has_planned_drain() const { return is_draining && !is_drain_unplanned.value_or(false); }
+  [[nodiscard]] bool has_planned_drain() const {
+    return is_draining && stop_kind.value_or(StopKind::kPlanned) == StopKind::kPlanned;
+  }
   /// A survivor has been current in its present process, so its knowledge does not rest on a disk alone.
   [[nodiscard]] bool is_survivor() const { return was_current.value_or(was_verified); }
   [[nodiscard]] bool can_vote() const { return is_intact && !is_excluded.value_or(false); }
@@ -291,9 +298,11 @@ struct RemoveNode {
   NodeId node = 0;
 };
 
-/// Asks whether the sender may stop.
+/// Asks whether the sender may withdraw from the routers.
 struct Drain {
   NodeId node = 0;
+  /// The process will then exit, and count for no quorum.
+  Version2Field<bool> is_stop;
 };
 
 /// The primary fetches the edit from the sender, as it would a rule set of version 0. Needs wire version 2.

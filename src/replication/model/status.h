@@ -38,6 +38,8 @@ struct Lease {
   int32_t margin_ticks = 2;
   /// The trackers that can own flow summaries. It is never empty on a tracker.
   NodeSet usable_trackers;
+  /// The other trackers whose messages are overdue, so that summaries may not reach them. It is empty on a filter.
+  NodeSet silent_trackers;
   /// The number of filters among which a site-wide budget is divided; at least 1.
   uint32_t filters_in_use = 1;
   /// False after 650 ms, longer than a view change, in which no session could have been established.

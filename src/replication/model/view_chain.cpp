@@ -1,5 +1,6 @@
 #include "replication/model/view_chain.h"
 
+#include <algorithm>
 #include <ranges>
 
 namespace seawall::replication {
@@ -11,6 +12,10 @@ bool ViewChain::contains(const Version& version) const {
     last_index = link.first_index - 1;
   }
   return false;
+}
+
+bool ViewChain::is_related(const ViewChain& other) const {
+  return std::ranges::find_first_of(links, other.links, {}, &Link::view, &Link::view) != links.end();
 }
 
 void ViewChain::extend(const Version& next) {

@@ -26,6 +26,8 @@ struct ViewChain {
   [[nodiscard]] bool has_forgotten(const Version& version) const {
     return links.size() >= kLinkCountMax && version.view < links.front().view;
   }
+  /// Returns true if the chains share a view. Two tables that each began as an empty one share none.
+  [[nodiscard]] bool is_related(const ViewChain& other) const;
   void extend(const Version& next);
 };
 

@@ -14,27 +14,46 @@ Drain::Drain(Core& core, RequestClient& client)
       outbox_(core.outbox),
       client_(client) {}
 
-void Drain::start(RequestId request, bool is_forced) {
+void Drain::start(RequestId request, bool is_forced, bool is_stop) {
   // A node that routers have never used and that has no vote is missed by nobody.
   const bool is_unused = !store_.was_verified() && !view_.can_acknowledge();
   if (is_forced || is_unused || !peers_.is_listed(peers_.get_local_id())) {
+    set_stopping(is_stop);
     return begin_draining(request);
   }
-  client_.start(request::Drain{peers_.get_local_id()}, 2 * kReplacementTimeout,
-                [this, request, cancel_count = cancel_count_](const RequestResult& result) {
+  client_.start(request::Drain{peers_.get_local_id(), is_stop}, 2 * kReplacementTimeout,
+                [this, request, is_stop, cancel_count = cancel_count_](const RequestResult& result) {
+                  if (result.outcome == RequestOutcome::kRefused) set_stopping(false);
                   if (result.outcome != RequestOutcome::kSucceeded) {
                     environment_.complete_request(request, result);
                   } else if (cancel_count != cancel_count_) {
                     environment_.complete_request(request, {RequestOutcome::kRefused, "the drain was cancelled"});
                   } else {
+                    set_stopping(is_stop);
                     begin_draining(request, result.message);
                   }
                 });
 }
 
+void Drain::announce_shutdown(RequestId request) {
+  const bool may_be_only_filter = peers_.is_filter(peers_.get_local_id()) && !local_.summary.is_draining &&
+                                  local_.summary.health == Health::kDegraded && !local_.extra_set_ids.empty();
+  if (!may_be_only_filter) return environment_.complete_request(request, {});
+  local_.summary.stop_kind = StopKind::kUnplanned;
+  outbox_.request_poll();
+  announcing_.push_back(request);
+  announcement_time_ = clock_.get_now();
+}
+
 void Drain::start_shutdown(RequestId request) {
-  if (!local_.summary.is_draining) local_.summary.is_drain_unplanned = true;
+  if (!local_.summary.is_draining) local_.summary.stop_kind = StopKind::kUnplanned;
+  set_stopping(true);
   begin_draining(request);
+}
+
+void Drain::set_stopping(bool is_stopping) {
+  std::optional<StopKind>& kind = local_.summary.stop_kind;
+  if (kind != StopKind::kUnplanned) kind = is_stopping ? std::optional(StopKind::kPlanned) : std::nullopt;
 }
 
 void Drain::begin_draining(RequestId request, std::string warning) {
@@ -61,7 +80,7 @@ void Drain::finish(RequestId request) {
 void Drain::cancel() {
   ++cancel_count_;
   local_.summary.is_draining = false;
-  local_.summary.is_drain_unplanned.reset();
+  local_.summary.stop_kind.reset();
   local_.is_standby = false;
   replacements_.reset();
   finish_time_ = kNever;
@@ -80,6 +99,8 @@ bool Drain::update_standby() {
 }
 
 void Drain::advance_drain(Instant flush_point) {
+  if (!announcing_.empty() && clock_.poll_timer(announcement_time_, kPollInterval + kRouterReactionTime))
+    complete_all(announcing_, {});
   if (!local_.summary.is_draining) return;
   if (replacements_) replacements_->update_replacements();
   const std::optional<NodeId> primary = view_.find_primary();

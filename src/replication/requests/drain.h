@@ -18,7 +18,8 @@ class Drain {
  public:
   Drain(Core& core, RequestClient& client);
 
-  void start(RequestId request, bool is_forced);
+  void start(RequestId request, bool is_forced, bool is_stop);
+  void announce_shutdown(RequestId request);
   void start_shutdown(RequestId request);
   void finish(RequestId request);
   void cancel();
@@ -36,6 +37,7 @@ class Drain {
   bool update_standby();
 
  private:
+  void set_stopping(bool is_stopping);
   void begin_draining(RequestId request, std::string warning = {});
   void complete_all(std::vector<RequestId>& requests, const RequestResult& result);
 
@@ -48,6 +50,8 @@ class Drain {
   Outbox& outbox_;
   RequestClient& client_;
   uint64_t cancel_count_ = 0;
+  std::vector<RequestId> announcing_;
+  Instant announcement_time_ = kNever;
   std::vector<RequestId> starting_;
   /// The message of the results for `starting_`; see describe_quorum_loss.
   std::string warning_;

@@ -50,9 +50,13 @@ void RequestClient::start(Operation operation, Duration timeout, Callback callba
 void RequestClient::complete(uint64_t token, const RequestResult& result) {
   const auto call = std::ranges::find(calls_, token, [](const Call& open) { return open.request.token; });
   if (call == calls_.end()) return;
-  const Callback callback = std::move(call->callback);
+  const Call completed = std::move(*call);
   calls_.erase(call);
-  callback(result);
+  if (const auto* edit = std::get_if<request::EditRules>(&completed.request.operation)) {
+    const auto has_same_edit = [&](const Call& open) { return open.rule_set && open.rule_set->id == edit->id; };
+    if (std::ranges::none_of(calls_, has_same_edit)) library_.withdraw_edit(edit->id);
+  }
+  completed.callback(result);
 }
 
 void RequestClient::handle_response(NodeId source, const Response& response) {

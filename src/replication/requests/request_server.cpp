@@ -74,6 +74,9 @@ std::optional<RequestResult> RequestServer::evaluate(Job& job, std::vector<Recor
 std::optional<RequestResult> RequestServer::evaluate_drain(const Job& job) {
   const NodeSet stopping_nodes = find_stopping_nodes();
   std::optional<std::string> refusal = check_drain(peers_, job.source, stopping_nodes);
+  if (!refusal && std::get<request::Drain>(job.request.operation).is_stop.value_or(false)) {
+    refusal = check_stop(peers_, job.source, stopping_nodes);
+  }
   const bool must_wait = refusal || has_only_new_replacements(peers_, job.source, stopping_nodes);
   if (must_wait && !clock_.poll_timer(job.start_time, kReplacementTimeout)) return std::nullopt;
   if (refusal) return make_result(std::move(refusal));

@@ -19,6 +19,8 @@ inline constexpr Duration kReplacementTimeout = std::chrono::seconds(2);
 /// Requires a quorum and a ready filter without `node`, and a replacement at each router that has a session with it.
 /// `stopping_nodes` were allowed to stop, though they may not say so yet.
 std::optional<std::string> check_drain(const PeerTable& peers, NodeId node, const NodeSet& stopping_nodes);
+/// Requires an insert quorum without `node` and the other stopping nodes, unless the reachable nodes already lack one.
+std::optional<std::string> check_stop(const PeerTable& peers, NodeId node, const NodeSet& stopping_nodes);
 /// Returns a warning if the nodes that remain after the stop of `node` lack the insert or the activation quorum, which
 /// check_drain does not require. Otherwise returns an empty string.
 std::string describe_quorum_loss(const PeerTable& peers, NodeId node, const NodeSet& stopping_nodes);

@@ -12,18 +12,27 @@ const RuleEditQueue::Decision* RuleEditQueue::request_decision(NodeId source, ui
     return &entry->second;
   }
   const SharedBytes& content = library_.fetch_content(edit.id, source).rule_set.content;
-  if (content && offered_edits_.size() < kBatchSizeMax) offered_edits_.emplace_back(token, content);
+  const auto [position, is_new] = probes_.try_emplace(token);
+  Probe& probe = position->second;
+  if (is_new) probe = {library_.make_probe_id(edit.id), clock_.get_now()};
+  probe.is_queued = true;
+  const bool is_confirmed = library_.probe_edit(probe.id, source);
+  if (!content || is_awaiting_probe_) return nullptr;
+  // Without this wait, frequent batches would restart the probe of a distant source indefinitely.
+  is_awaiting_probe_ = !is_confirmed && clock_.is_recent(probe.start_time, kPeerTimeout);
+  if (is_confirmed && offered_edits_.size() < kBatchSizeMax) offered_edits_.emplace_back(token, content);
   return nullptr;
 }
 
 void RuleEditQueue::start_batch(const RuleSet& base, uint64_t version_min, bool must_renumber) {
   if (batch_ || (offered_edits_.empty() && !must_renumber)) return;
   Batch& batch = batch_.emplace(Batch{environment_.draw_token(), store_.get_state().stored_rules, base.id.version});
-  RuleEditBatch request{batch.id, base, version_min};
+  RuleEditBatch request{batch.id, base, version_min, {}, store_.get_state().active_rules.version};
   for (const auto& [token, content] : offered_edits_) {
     batch.tokens.push_back(token);
     request.edits.push_back(content);
   }
+  probes_.clear();
   environment_.edit_rules(request);
 }
 
@@ -34,6 +43,10 @@ void RuleEditQueue::handle_outcome(RuleEditOutcome outcome) {
 void RuleEditQueue::finish_batch(std::vector<Record>& records) {
   const ReplicatedState& state = store_.get_state();
   offered_edits_.clear();
+  is_awaiting_probe_ = false;
+  if (std::exchange(probed_rules_, state.stored_rules) != state.stored_rules) probes_.clear();
+  std::erase_if(probes_, [](const auto& entry) { return !entry.second.is_queued; });
+  for (auto& [token, probe] : probes_) probe.is_queued = false;
   // A set that another one replaces before its activation takes its edits with it.
   std::erase_if(decisions_, [&](const auto& entry) {
     return (state.stored_rules != decided_rules_ && entry.second.version > state.active_rules.version) ||

@@ -15,6 +15,9 @@ namespace seawall::replication {
 ///
 /// A batch's set is logged only if its base is still the stored set. Otherwise its edits are applied again, as they
 /// are after a view change: the host recognizes those that the new base already contains.
+///
+/// Invariant: no edit follows a change that began after the edit's request had ended. An edit joins a batch only if its
+/// source has confirmed the request since the previous batch, the last StoreRules and the edit's entry into the queue.
 class RuleEditQueue {
  public:
   static constexpr size_t kBatchSizeMax = 128;
@@ -46,12 +49,21 @@ class RuleEditQueue {
     std::optional<RuleEditOutcome> outcome;
   };
 
+  struct Probe {
+    RuleSetId id;
+    Instant start_time;
+    bool is_queued = true;  ///< Its edit was requested since the last finish_batch.
+  };
+
   Environment& environment_;
   const Clock& clock_;
   const Store& store_;
   const ViewState& view_;
   RuleLibrary& library_;
   std::vector<std::pair<uint64_t, SharedBytes>> offered_edits_;
+  std::map<uint64_t, Probe> probes_;  ///< By token.
+  RuleSetId probed_rules_;            ///< The stored set when probes_ started.
+  bool is_awaiting_probe_ = false;    ///< The remaining edits of this step wait behind an unconfirmed one.
   std::optional<Batch> batch_;
   RuleSetId decided_rules_;  ///< The stored set on which the latest decisions rest.
   std::map<uint64_t, Decision> decisions_;

@@ -62,7 +62,30 @@ const RuleLibrary::Entry& RuleLibrary::fetch_content(const RuleSetId& id, std::o
 void RuleLibrary::offer(const RuleSet& rule_set) {
   Slot& slot = slots_[rule_set.id];
   slot.use_time = clock_.get_now();
+  slot.is_offered = true;
   if (!slot.entry.rule_set.content) slot.entry.rule_set = rule_set;
+}
+
+bool RuleLibrary::is_edit_offered(RuleSetId id) const {
+  id.view = {};
+  const auto position = slots_.find(id);
+  return position != slots_.end() && position->second.is_offered;
+}
+
+RuleSetId RuleLibrary::make_probe_id(RuleSetId edit_id) {
+  edit_id.view.count = ++probe_count_;
+  return edit_id;
+}
+
+bool RuleLibrary::probe_edit(const RuleSetId& probe_id, NodeId source) {
+  if (source == peers_.get_local_id()) return is_edit_offered(probe_id);
+  Probe& probe = probes_[probe_id];
+  probe.use_time = clock_.get_now();
+  if (!probe.is_confirmed && clock_.poll_timer(probe.request_time, kPeerTimeout)) {
+    probe.request_time = clock_.get_now();
+    outbox_.send(source, RuleChunkRequest{probe_id, 0, 0}, Channel::kBulk);
+  }
+  return probe.is_confirmed;
 }
 
 const RuleSet* RuleLibrary::find_content(const RuleSetId& id) const {
@@ -103,7 +126,8 @@ void RuleLibrary::request_chunks(const RuleSetId& id, Slot& slot) {
 
 void RuleLibrary::handle_request(NodeId source, const RuleChunkRequest& request) {
   RuleChunk chunk{.id = request.id, .offset = request.offset, .is_absent = true};
-  if (const RuleSet* held = find_content(request.id); held != nullptr && request.offset <= held->content->size()) {
+  const RuleSet* held = request.size != 0 || is_edit_offered(request.id) ? find_content(request.id) : nullptr;
+  if (held != nullptr && request.offset <= held->content->size()) {
     const ByteView rest = ByteView(*held->content).subspan(request.offset);
     const size_t size = std::min({rest.size(), request.size, kMessageSizeMax / 2});
     chunk = {request.id, request.offset, held->author, held->push_time, rest.first(size)};
@@ -113,6 +137,7 @@ void RuleLibrary::handle_request(NodeId source, const RuleChunkRequest& request)
 }
 
 void RuleLibrary::handle_chunk(const RuleChunk& chunk) {
+  if (const auto probe = probes_.find(chunk.id); probe != probes_.end()) probe->second.is_confirmed = !chunk.is_absent;
   const auto position = slots_.find(chunk.id);
   if (position == slots_.end()) return;
   Slot& slot = position->second;
@@ -141,6 +166,7 @@ void RuleLibrary::handle_loaded(const RuleSetId& id, std::shared_ptr<const Sessi
 }
 
 void RuleLibrary::update_transfers() {
+  std::erase_if(probes_, [this](const auto& entry) { return !clock_.is_recent(entry.second.use_time, kChunkTimeout); });
   for (auto position = slots_.begin(); position != slots_.end();) {
     const auto& [id, slot] = *position;
     // Under frequent edits, superseded sets would otherwise take gigabytes. Edits themselves have version 0.

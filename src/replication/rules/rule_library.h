@@ -27,16 +27,29 @@ class RuleLibrary {
   const Entry& fetch_content(const RuleSetId& id, std::optional<NodeId> holder = std::nullopt);
   /// Keeps `rule_set` available to this node and others, on the same terms, without loading it.
   void offer(const RuleSet& rule_set);
+  /// Ends the offer of an edit, so that no later probe confirms it.
+  void withdraw_edit(const RuleSetId& edit_id) { slots_.erase(edit_id); }
+  /// Returns `edit_id` with a nonce in `view`, which the reply to a probe repeats.
+  RuleSetId make_probe_id(RuleSetId edit_id);
+  /// Returns whether `source` has offered the edit at some time after make_probe_id. A probe is a request for 0 bytes.
+  bool probe_edit(const RuleSetId& probe_id, NodeId source);
   void handle_request(NodeId source, const RuleChunkRequest& request);
   void handle_chunk(const RuleChunk& chunk);
   void handle_loaded(const RuleSetId& id, std::shared_ptr<const SessionLimits> limits, const std::string& error);
   void update_transfers();
 
  private:
+  struct Probe {
+    Instant use_time;
+    Instant request_time = kNever;
+    bool is_confirmed = false;
+  };
+
   struct Slot {
     Entry entry;
     Instant use_time = kNever;
     bool is_load_requested = false;
+    bool is_offered = false;
     Instant load_failure_time = kNever;
     Bytes received;
     uint64_t requested_size = 0;
@@ -50,6 +63,7 @@ class RuleLibrary {
   /// The same content may be held under the ids of several views.
   [[nodiscard]] const RuleSet* find_content(const RuleSetId& id) const;
   [[nodiscard]] std::optional<NodeId> choose_source(const RuleSetId& id, unsigned attempt_count) const;
+  [[nodiscard]] bool is_edit_offered(RuleSetId id) const;
   void request_chunks(const RuleSetId& id, Slot& slot);
 
   const ReplicaOptions& options_;
@@ -60,6 +74,8 @@ class RuleLibrary {
   const LocalState& local_;
   Outbox& outbox_;
   std::map<RuleSetId, Slot> slots_;
+  std::map<RuleSetId, Probe> probes_;
+  uint32_t probe_count_ = 0;
 };
 
 }  // namespace seawall::replication

@@ -25,8 +25,8 @@ size_t InsertQueue::add(std::span<const SessionEntry> entries, InsertKind kind) 
   const size_t submission_size = std::max<size_t>(options_.chunk_bytes / kIpv4EntrySize / kSubmissionsPerChunk, 1);
   // The tick of a process that has never been current may be from an old disk.
   if (local_.summary.is_survivor()) {
-    const Tick tick = store_.get_state().clock.tick;
-    if (!additions_.empty() && additions_.back().tick == tick) additions_.pop_back();
+    const Tick tick = is_adopted ? store_.get_state().clock.tick : get_confirmation_tick();
+    while (!additions_.empty() && additions_.back().tick >= tick) additions_.pop_back();
     additions_.push_back({tick, clock_.get_now()});
   }
   size_t taken_count = 0;
@@ -62,7 +62,15 @@ size_t InsertQueue::add(std::span<const SessionEntry> entries, InsertKind kind) 
   return taken_count;
 }
 
+Tick InsertQueue::get_confirmation_tick() const {
+  const ReplicatedState& state = store_.get_state();
+  const bool has_old_rules = local_.summary.running_rule_version < state.active_rules.version;
+  const bool follows_pause = clock_.is_recent(clock_.get_resume_time(), kStallTimeout);
+  return has_old_rules && follows_pause ? confirmation_tick_.value_or(state.clock.tick) : state.clock.tick;
+}
+
 void InsertQueue::submit_inserts() {
+  if (local_.summary.is_current) confirmation_tick_ = get_confirmation_tick();
   detect_clock_stop();
   detect_expiry();
   if (get_entry_count() == 0) return;

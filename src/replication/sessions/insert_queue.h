@@ -33,6 +33,9 @@ class InsertQueue {
     size_t entry_count = 0;
   };
 
+  /// Returns the tick to note for a confirmed flow. After a pause, the workers discard waiting input by the timeouts of
+  /// their rule set. While that set is outdated, this therefore returns the tick from before the pause.
+  [[nodiscard]] Tick get_confirmation_tick() const;
   /// Notes from the log's ticks that more time has passed than the local clock shows, because that clock stood still.
   void detect_clock_stop();
   /// Notes the flows that another tracker may have established, and that may have expired since. This needs no clock.
@@ -63,6 +66,7 @@ class InsertQueue {
   };
   /// Of the last kProgressTimeout, oldest first.
   std::deque<Addition> additions_;
+  std::optional<Tick> confirmation_tick_;  ///< Of the last step in which this node was current.
   /// The flows that were added before this instant are outdated, whatever the local clock says.
   Instant outdated_until_ = kNever;
   Instant send_time_ = kNever;

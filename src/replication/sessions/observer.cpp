@@ -42,6 +42,7 @@ void Observer::collect_refreshes(Instant ready_since) {
   const Instant progress_due = tick_time_ + kLocalTickDuration;
   hit_periods_.update_periods(clock_.get_now());
   if (hit_time_max_ == kNever && hit_periods_.has_any_hit()) hit_time_max_ = clock_.get_now();
+  expire_adopted_sessions();
   if (local_.get_dirty_bit_policy() == Store::DirtyBits::kClearCovered) {
     forget_outdated_hits();
     hit_time_max_ = std::max(hit_time_max_, local_.clear_dirty_until);  // A member's hits are not all marked.
@@ -67,19 +68,32 @@ void Observer::collect_refreshes(Instant ready_since) {
   }
 }
 
+/// The cluster may have expired the previous process's extra sessions since the checkpoint. They are checked against
+/// its clock before this process first serves, and again before it first submits.
+void Observer::expire_adopted_sessions() {
+  if (!store_.has_adopted_extra_sessions() || !store_.is_verified() || could_submit_) return;
+  could_submit_ = local_.get_dirty_bit_policy() == Store::DirtyBits::kClearCovered;
+  if (!std::exchange(was_verified_, true) || could_submit_) remove_idle_entries(~std::bitset<kTimeoutClassCount>());
+}
+
 /// A returning node has no reason to restore a session that the cluster has expired, if its own last hit of that
 /// session is a whole timeout ago too.
 void Observer::forget_outdated_hits() {
   const ReplicatedState& state = store_.get_state();
   if (hit_time_max_ == kNever || clock_.get_now() < hit_time_max_ || state.awaited_nodes.any()) return;
   std::bitset<kTimeoutClassCount> timeout_classes;
+  for (size_t index = 0; index < kTimeoutClassCount; ++index) {
+    timeout_classes[index] = clock_.has_elapsed(hit_time_max_, state.timeouts.at(index).ticks * kLocalTickDuration);
+  }
+  if (timeout_classes.any()) remove_idle_entries(timeout_classes);
+}
+
+void Observer::remove_idle_entries(std::bitset<kTimeoutClassCount> timeout_classes) {
   std::array<size_t, kTimeoutClassCount> recent_period_counts{};
   for (size_t index = 0; index < kTimeoutClassCount; ++index) {
-    const Duration timeout = state.timeouts.at(index).ticks * kLocalTickDuration;
-    timeout_classes[index] = clock_.has_elapsed(hit_time_max_, timeout);
+    const Duration timeout = store_.get_state().timeouts.at(index).ticks * kLocalTickDuration;
     recent_period_counts.at(index) = hit_periods_.count_periods_after(clock_.get_now() - timeout);
   }
-  if (timeout_classes.none()) return;
   std::vector<SlotIndex> slot_indexes = submitter_.take_slot_indexes();
   constexpr size_t kGroupSize = 65536;
   for (int pass_count = 0; pass_count < 2;) {  // The first pass may have begun earlier.

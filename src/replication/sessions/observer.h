@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <vector>
 
 #include "replication/core/core.h"
@@ -27,7 +28,10 @@ class Observer {
   [[nodiscard]] size_t get_reported_count() const { return submitter_.get_entry_count(); }
 
  private:
+  void expire_adopted_sessions();
   void forget_outdated_hits();
+  /// Removes the dirty entries of `timeout_classes` that have expired and had no marked hit within their timeout.
+  void remove_idle_entries(std::bitset<kTimeoutClassCount> timeout_classes);
   void check_completed(Instant progress_due);
   [[nodiscard]] Duration choose_collect_interval() const;
   void collect_dirty(Instant progress_due);
@@ -52,6 +56,9 @@ class Observer {
   /// No hit is later than this, except those that `hit_periods_` dates.
   Instant hit_time_max_ = kNever;
   bool is_busy_ = false;
+  /// The two states in which expire_adopted_sessions has already checked the entries.
+  bool was_verified_ = false;
+  bool could_submit_ = false;
   Tick tick_;
   Instant tick_time_ = kNever;
   uint64_t generation_ = 0;

@@ -1,9 +1,18 @@
 #include "replication/store/snapshot_merger.h"
 
+#include <algorithm>
+
+#include "session/entry_codec.h"
+
 namespace seawall::replication {
 
 void SnapshotMerger::merge_part(ByteView entries) {
   deferred_parts_.push_back(table_.merge_existing(entries));
+  // The donor may have grown since it announced its size. Without slots for those sessions, each insert would scan a
+  // whole partition.
+  if (size_.partition_count > 1) {
+    size_.session_count = std::max(size_.session_count, count_entries(entries) * (size_.partition_count - 1));
+  }
   if (++part_count_ >= size_.partition_count) return;
   // The last of the donor's N partitions may be short, so each other one covers 1/N to 1/(N-1) of the hash range.
   const auto count_partitions = [this](uint64_t part_count, uint64_t divisor) {

@@ -178,13 +178,16 @@ void Store::prepare_reload(const ReplicatedState& state) {
   const bool is_ancestor = state.chain.contains(merged);
   const bool is_other_branch =
       !is_ancestor && merged.view != tip.view && !own_chain.contains(tip) && !state.chain.has_forgotten(merged);
+  // The site has run without the voters' disks, so none of its views has expired or given up these sessions.
+  const bool keeps_image = has_shared_image() && has_unrelated_image(state.chain);
   if (is_other_branch && phase_ != Phase::kEmpty) {
     report_divergence(fmt::format("version {} is not an ancestor of {}", format_version(merged), format_version(tip)));
-    if (is_from_disk_) return discard();
+    if (is_from_disk_ && !keeps_image) return discard();
   }
   while (!log_.get_tail().empty() && state.chain.contains(log_.get_tail().front().version)) log_.take_first_of_tail();
   // Two branches count their ticks apart, so while a recovery collects this node's sessions, its clock expires none.
-  const bool restarts_timeouts = is_other_branch && (merged > tip || state.awaited_nodes.test(local_id_));
+  const bool restarts_timeouts =
+      is_other_branch && (keeps_image || merged > tip || state.awaited_nodes.test(local_id_));
   truncate_tail(0);
   counts_before_reload_ = get_session_counts();
   table_.reset_for_reload(state.clock, restarts_timeouts);
@@ -243,6 +246,13 @@ void Store::restore_ring(uint64_t intact_incarnation) {
     entry.tick = state_.clock.tick;
     log_.append_applied(std::move(entry), last_insert_.index);
   }
+}
+
+void Store::adopt_extra_sessions() {
+  if (!table_.has_local_entries()) return;
+  has_adopted_extra_sessions_ = true;
+  ++resubmission_count_;
+  ++extra_set_count_;
 }
 
 bool Store::check_digest(const DigestClaim& claim) {

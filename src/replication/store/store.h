@@ -43,6 +43,13 @@ class Store {
   /// only if this process has applied its Leave since the last snapshot.
   [[nodiscard]] uint64_t get_last_member_incarnation(NodeId node) const;
   [[nodiscard]] bool is_from_disk() const { return is_from_disk_; }
+  /// Returns true if this is a restored image, and another voter has restored one of its ancestors or the same version.
+  /// A restore needs two voters, so these are not the disks of machines that were off during one.
+  [[nodiscard]] bool has_shared_image() const { return phase_ == Phase::kRestored && is_image_shared_; }
+  /// Returns true if this is a restored image, and the table with `chain` did not descend from any of its views.
+  [[nodiscard]] bool has_unrelated_image(const ViewChain& chain) const {
+    return phase_ == Phase::kRestored && !chain.is_related(state_.chain) && !chain.has_forgotten(get_applied());
+  }
   /// During a reload, the table counts only the sessions that the snapshot has confirmed, but still serves the others.
   [[nodiscard]] SessionCounts get_session_counts() const;
   [[nodiscard]] const ReplicatedState& get_state() const { return state_; }
@@ -64,8 +71,10 @@ class Store {
   [[nodiscard]] uint64_t get_generation() const { return generation_; }
   /// Counts the occasions on which entries were marked dirty so that they are resubmitted.
   [[nodiscard]] uint64_t get_resubmission_count() const { return resubmission_count_; }
-  /// Counts the reloads that kept sessions which their snapshot lacked.
+  /// Counts the reloads and the warm start that kept sessions which their version lacked.
   [[nodiscard]] uint64_t get_extra_set_count() const { return extra_set_count_; }
+  /// Returns true if this process started with extra sessions of the previous one.
+  [[nodiscard]] bool has_adopted_extra_sessions() const { return has_adopted_extra_sessions_; }
   [[nodiscard]] uint64_t get_roster_revision() const { return roster_revision_; }
 
   // ---- Log ----
@@ -94,6 +103,8 @@ class Store {
   /// After a warm start: fills the ring with the batches that the previous process applied last.
   /// `intact_incarnation` names that process if it was intact at its checkpoint, and is 0 otherwise.
   void restore_ring(uint64_t intact_incarnation);
+  /// After a warm start: has the table's extra sessions, if any, offered to the filters and resubmitted.
+  void adopt_extra_sessions();
   /// Returns true if this node had the claimed digest. A mismatch counts as divergence.
   bool check_digest(const DigestClaim& claim);
   /// Encodes a partition's live entries, and returns true if it matches its checksum. A mismatch counts as divergence.
@@ -102,6 +113,8 @@ class Store {
   void scan_next_partition();
   /// A snapshot does not tell which batch last added a session, but a verified `peer` does.
   void learn_last_insert(const Summary& peer);
+  /// Updates has_shared_image() from the summary of another voter.
+  void compare_image(const Summary& voter) { is_image_shared_ |= !voter.was_verified && has_applied(voter.applied); }
   void mark_verified();
   void mark_intact() { is_intact_ = true; }
   /// Gives up the version. Unless they came from a disk image, the sessions stay, and those that the next snapshot
@@ -159,6 +172,8 @@ class Store {
   bool was_verified_ = false;
   bool is_intact_ = false;
   bool is_from_disk_ = false;
+  bool is_image_shared_ = false;
+  bool has_adopted_extra_sessions_ = false;
 };
 
 }  // namespace seawall::replication

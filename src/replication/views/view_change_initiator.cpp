@@ -108,10 +108,18 @@ bool ViewChangeInitiator::have_voters_retained_commits() const {
          });
 }
 
+/// Wire version 1 has no `was_current`, and a restarted node can be verified by an outdated table. It requests to join
+/// only while it is current.
+bool ViewChangeInitiator::is_proved_survivor(NodeId node) const {
+  if (!answers_.contains(node)) return false;
+  const Summary& summary = answers_.at(node).summary;
+  return summary.was_current.value_or(summary.incarnation == store_.get_last_member_incarnation(node));
+}
+
 bool ViewChangeInitiator::is_proved_complete() const {
   if (have_voters_retained_commits()) return true;
   const NodeCounts answering = count_answers([](const Summary&) { return true; });
-  const NodeCounts surviving = count_answers([](const Summary& summary) { return summary.is_survivor(); });
+  const NodeCounts surviving = peers_.count_nodes([this](NodeId node) { return is_proved_survivor(node); });
   const NodeCounts intact = count_answers([](const Summary& summary) { return summary.is_intact; });
   const Quorums quorums = peers_.get_quorums();
   if (quorums.has_all_voters(answering) && quorums.intersects_every_commit(intact)) return true;
@@ -233,9 +241,11 @@ std::optional<ViewPlan> ViewChangeInitiator::run_fetch() {
 
   if (std::exchange(fetched_version_, store_.get_applied()) != store_.get_applied()) phase_time_ = clock_.get_now();
   const Peer& source = peers_.get_peer(*source_);
+  // A voter can lead instead of this one. Any other source would be chosen again, and its transfer could restart.
+  const Duration stall_timeout = peers_.is_voter(*source_) ? kStallTimeout : loader_.compute_stall_timeout();
   if (source_ == peers_.get_local_id() || !source.summary.applied.is_set() ||
       clock_.has_elapsed(source.summary_time, kResponseTimeout) ||
-      clock_.has_elapsed(std::max(phase_time_, loader_.get_progress_time()), kStallTimeout)) {
+      clock_.has_elapsed(std::max(phase_time_, loader_.get_progress_time()), stall_timeout)) {
     abort();
   }
   return std::nullopt;

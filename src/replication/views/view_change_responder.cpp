@@ -41,7 +41,9 @@ void ViewChangeResponder::handle_fence(NodeId source, const Fence& fence) {
   if (fence.is_recovery && store_.get_stored().view != fence.summary.fence) view_.enter_recovery();
 
   FenceAnswer answer{.summary = local_.summarize()};
-  if (!store_.is_from_disk()) answer.merged = std::max(store_.get_merged(), store_.get_stored());
+  if (!store_.is_from_disk() || store_.has_shared_image()) {
+    answer.merged = std::max(store_.get_merged(), store_.get_stored());
+  }
   for (const LogEntry& entry : store_.get_log().get_tail())
     answer.uncommitted_batch_messages.emplace_back(*entry.message);
   outbox_.send(source, answer);
@@ -55,6 +57,11 @@ void ViewChangeResponder::update_intact_state() {
     confirmed_version_.reset();
   }
   if (!peers_.is_voter(peers_.get_local_id())) return;
+  if (store_.get_phase() == Store::Phase::kRestored) {
+    for (const NodeId voter : peers_.get_voters()) {
+      if (voter != peers_.get_local_id()) store_.compare_image(peers_.get_peer(voter).summary);
+    }
+  }
   if (view_.is_in_recovery() && store_.is_verified() && store_.get_applied().view == view_.get_fence()) {
     // From here on it acknowledges as an intact voter, so losing its table again also loses that right.
     store_.mark_intact();

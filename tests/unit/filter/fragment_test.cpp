@@ -228,18 +228,7 @@ TEST(Fragments, WithoutAFirstFragmentGetNoNewBurstWhenAPushListsTheServer) {
   EXPECT_NEAR(test.send_traffic(1000, 3s, make_packet)[Reason::kFragment], 30, 1);
 }
 
-// These are known issues of the README.
-TEST(KnownFragmentIssues, ReorderedFirstDatagramPassesUnderAFlood) {
-  TestFilter test;
-  test.send_traffic(25, 30s, make_unrelated_fragment);
-  int forwarded_count = 0;
-  for (const uint16_t offset : {2960, 1480, 0}) {
-    forwarded_count += test.is_forwarded(make_fragment(make_udp(kPlayer, 5000), 1, offset)) ? 1 : 0;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(forwarded_count, 3), "forwarded_count");
-}
-
-TEST(KnownFragmentIssues, ReorderedJoinsUnderAFloodCannotFillTheReassemblyMemory) {
+TEST(Fragments, ReorderedJoinsUnderAFloodCannotFillTheReassemblyMemory) {
   TestFilter test;
   test.send_traffic(25, 30s, make_unrelated_fragment);
   int incomplete_count = 0;
@@ -251,6 +240,70 @@ TEST(KnownFragmentIssues, ReorderedJoinsUnderAFloodCannotFillTheReassemblyMemory
       forwarded_count += test.is_forwarded(make_fragment(join, 1, offset)) ? 1 : 0;
     }
     incomplete_count += forwarded_count % 3 != 0 ? 1 : 0;
+  }
+  EXPECT_LT(incomplete_count, kReassemblyCapacity);
+}
+
+TEST(Fragments, OfJoinsInAnyOrderPassFromTheRetransmissionOnAndLeaveNoMoreThanTheLimit) {
+  std::array<uint16_t, 3> offsets{0, 1480, 2960};
+  for (int order = 0; order < 6; ++order, std::ranges::next_permutation(offsets)) {
+    TestFilter test;
+    test.send_traffic(25, 30s, make_unrelated_fragment);
+    int64_t orphan_count = 0;
+    for (uint32_t number = 0; number < 200; ++number) {
+      const PacketSpec join = make_udp(make_spoofed_address(100'000 + number), 5000);
+      const auto send_datagram = [&](uint16_t identification) {
+        return std::ranges::count_if(
+            offsets, [&](uint16_t offset) { return test.is_forwarded(make_fragment(join, identification, offset)); });
+      };
+      test.context.now += 50ms;  // Some joins find a token for one of their fragments.
+      orphan_count += send_datagram(1) % 3;
+      orphan_count += test.send_traffic(100, 250ms, make_unrelated_fragment)[Reason::kFragment];
+      ASSERT_EQ(send_datagram(1 + number % 2), 3) << order << " " << number;
+    }
+    EXPECT_LE(orphan_count, 10 * 60 + 1) << order;
+  }
+}
+
+TEST(Fragments, ThatAreDroppedAffectNoOtherDatagramSessionAllowRuleOrObservedPrefix) {
+  const Address observed_server = parse_address("192.0.2.1");
+  TestFilter test(
+      "[[protected]]\nprefix = '192.0.2.0/24'\nmode = 'observe'\n"
+      "[[rule]]\naction = 'allow'\nprotocol = 'udp'\ndestination_port = 9000\n"
+      "[limits.default]\nfragment_packets_per_second = 0");
+  const auto send_reversed_fragments = [&](const PacketSpec& spec, uint16_t first_identification) {
+    EXPECT_EQ(test.get_reason(make_fragment(spec, 1, 1480)), Reason::kUnrelatedFragment);
+    return test.is_forwarded(make_fragment(spec, first_identification, 0));
+  };
+  EXPECT_FALSE(send_reversed_fragments(make_udp(kPlayer, 5000), 1));
+  EXPECT_TRUE(send_reversed_fragments(make_udp(make_spoofed_address(1), 5000), 2));
+  EXPECT_TRUE(send_reversed_fragments(make_udp(make_spoofed_address(2), 5000, kServer, 9000), 1));
+  EXPECT_TRUE(send_reversed_fragments(make_udp(kPlayer, 5000, observed_server), 1));
+  test.add_session(make_udp(kPlayer, 5000));
+  EXPECT_EQ(test.get_reason(make_fragment(make_udp(kPlayer, 5000), 1, 1480)), Reason::kFragmentBudget);
+  EXPECT_EQ(test.get_reason(make_fragment(make_udp(kPlayer, 5000), 1, 0)), Reason::kEstablished);
+}
+
+// These are known issues of the README.
+TEST(KnownFragmentIssues, ReorderedFirstDatagramPassesUnderAFlood) {
+  TestFilter test;
+  test.send_traffic(25, 30s, make_unrelated_fragment);
+  int forwarded_count = 0;
+  for (const uint16_t offset : {2960, 1480, 0}) {
+    forwarded_count += test.is_forwarded(make_fragment(make_udp(kPlayer, 5000), 1, offset)) ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(forwarded_count, 3), "forwarded_count");
+}
+
+TEST(KnownFragmentIssues, JoinsAtSeveralFiltersUnderAFloodCannotFillTheReassemblyMemory) {
+  SplitFilters filters;
+  filters.later.send_traffic(1000, 2s, make_unrelated_fragment);
+  int incomplete_count = 0;
+  for (uint32_t number = 0; number < 2000; ++number) {
+    filters.later.send_traffic(1000, 30ms, make_unrelated_fragment);
+    filters.advance_time(0s);
+    incomplete_count +=
+        filters.send_datagram(make_udp(make_spoofed_address(100'000 + number), 5000), 1) % 3 != 0 ? 1 : 0;
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(incomplete_count, kReassemblyCapacity), "incomplete_count");
 }

@@ -20,12 +20,12 @@ bool send_reversed_fragments(TestFilter& test, PacketSpec spec, uint16_t identif
   return is_complete;
 }
 
-TEST(KnownDatagramIssues, PlayerAtAReflectorPortLosesNothingWithoutAFlood) {
+TEST(KnownDatagramIssues, FastFlowAtAReflectorPortLosesNothingWithoutAFlood) {
   const auto count_drops = [](uint16_t source_port) {
     TestFilter test;
-    test.context.filters_in_use = 3;
-    auto counts = test.send_traffic(50, 5s, [=](uint32_t) { return make_udp(kPlayer, source_port); });
-    return 250 - counts[Reason::kAdmitted] - counts[Reason::kProvisional];
+    test.context.filters_in_use = 16;
+    auto counts = test.send_traffic(100, 5s, [=](uint32_t) { return make_udp(kPlayer, source_port); });
+    return 500 - counts[Reason::kAdmitted] - counts[Reason::kProvisional];
   };
   ASSERT_EQ(count_drops(11'212), 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_drops(11'211), 0), "count_drops");

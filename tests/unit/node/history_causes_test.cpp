@@ -48,5 +48,35 @@ TEST_F(HistoryCausesTest, ListsAModeSetAfterTheFirstSecondOnce) {
 
 TEST_F(HistoryCausesTest, ListsAModeSetInTheFirstSecondOnce) { EXPECT_EQ(count_mode_periods(kFirstSecond + 600ms), 1); }
 
+TEST_F(HistoryCausesTest, ReportsTheSameBoundsOfACauseForEveryPeriod) {
+  for (int version = 1; version <= 5; ++version) {
+    const char* rule =
+        version == 1 || version == 5 ? "" : "rule = [{ name = 'ban', action = 'block', source = '192.0.2.1' }]";
+    const std::string text =
+        fmt::format("version = {}\nprotected = [{{ prefix = '198.51.100.0/24' }}]\n{}", version, rule);
+    activate_rules(nullptr, seawall::rules::parse_rules(text, "rules.toml"), kFirstSecond + version * 10s);
+  }
+  const nlohmann::json expected = find_causes({.until = WallTime::max()}, rules);
+  ASSERT_EQ(expected.size(), 1);
+  for (const auto offset : {15s, 25s, 35s, 45s, 55s}) {
+    const nlohmann::json causes = find_causes({.since = kFirstSecond + offset, .until = kFirstSecond + offset}, rules);
+    EXPECT_EQ(causes, offset < 20s || offset > 50s ? nlohmann::json::array() : expected) << offset.count();
+  }
+}
+
+TEST_F(HistoryCausesTest, CauseStartsWithTheFirstSessionAlthoughAnotherEndedEarlier) {
+  activate_rules(nullptr,
+                 seawall::rules::parse_rules(
+                     "version = 1\nprotected = [{ prefix = '198.51.100.0/24', mode = 'observe' }]", "rules.toml"),
+                 kFirstSecond);
+  const SessionKey key{parse_address("192.0.2.1"), parse_address("198.51.100.7"), 1000, 27015};
+  std::array records{SessionRecord{.entry = {key}, .start = kFirstSecond + 20s, .end = kFirstSecond + 30s},
+                     SessionRecord{.entry = {key}, .start = kFirstSecond + 10s, .is_live = true}};
+  ++records[1].entry.key.remote_port;
+  const nlohmann::json cause = find_causes({{}, {}, WallTime::max(), records, events}, rules).at(0);
+  EXPECT_EQ(cause["kind"], "mode");
+  EXPECT_EQ(cause["start"], (kFirstSecond + 10s).time_since_epoch().count());
+}
+
 }  // namespace
 }  // namespace seawall::storage

@@ -1,6 +1,3 @@
-// Each test shows a known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
-
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "storage/history_query.h"
@@ -20,6 +17,11 @@ TEST(KnownHistoryIssues, RangeContainsALastPacketAtACutOffFilter) {
     TestNode& filter = cluster.get_node(kFilter);
     storage::HistoryBlock block{.timeouts = {kIdleTimeout / kTickDuration}};
     storage::HistoryQuery query({}, block.time, block.time + 1h);
+    tracker.event_listener = [&](const Event& event) {
+      storage::HistoryBlock event_block{block.time, tracker.table.get_clock(), block.timeouts};
+      event_block.events.push_back({block.time, std::string(to_string(event.kind)), event.description});
+      query.add_block(event_block);
+    };
     const auto record_history = [&](int second_count) {
       for (int second = 0; second < second_count; ++second) {
         cluster.run_for(1s);
@@ -44,11 +46,7 @@ TEST(KnownHistoryIssues, RangeContainsALastPacketAtACutOffFilter) {
 
     query.add_live_session(tracker.table.find(entry.key).value().entry);
     const auto range_start = query.take_records().at(0).last_activity_min.value();
-    if (is_cut_off) {
-      EXPECT_NONFATAL_FAILURE(EXPECT_LE(range_start, packet_time), "range_start");
-    } else {
-      EXPECT_LE(range_start, packet_time);
-    }
+    EXPECT_LE(range_start, packet_time) << is_cut_off;
   }
 }
 

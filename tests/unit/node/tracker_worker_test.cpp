@@ -167,6 +167,27 @@ TEST_F(TrackerWorkerTest, ConfirmsTheHandshakesThatItSentToAFailedOwnerWithoutFu
   EXPECT_TRUE(run_until(0, 50ms, [&] { return submitted.size() == kHandshakeCount; }));
 }
 
+TEST_F(TrackerWorkerTest, SummaryThatAShortCutLosesIsResent) {
+  const auto run_for = [&](Duration duration) { run_until(0, duration, [] { return false; }); };
+  view.usable_trackers = 0b10;
+  run_for(2 * tracker::SummaryRouter::kHandoverDuration);
+  mirror_handshakes(10);
+  run_for(1s);
+  mirror_handshakes(1, 10);
+  run_for(70ms);
+  for (const unsigned silent_trackers : {0b110, 0b010}) {
+    view.silent_trackers = silent_trackers;
+    run_for(50ms);
+  }
+  EXPECT_EQ(workers[0]->get_counter(Counter::kSummariesResent), 0);
+  get_summaries_of_worker_1().clear();
+  view.silent_trackers = 0;
+  run_for(3s);
+  EXPECT_EQ(workers[0]->get_counter(Counter::kSummariesResent), 2);
+  run_until(1, 50ms, [] { return false; });
+  EXPECT_EQ(submitted.size(), 1);
+}
+
 /// A run of a worker begins at the real time, so every advance of `view.now` counts as its stall.
 TEST_F(TrackerWorkerTest, ConfirmsNoFlowFromPacketsThatWaitedForTheirTimeout) {
   mirror_handshakes(1000);

@@ -179,8 +179,10 @@ TEST_F(CatchUpTest, CapacityGrowsOnceEveryNodeHasIt) {
   EXPECT_EQ(cluster.get_node(5).get_status().max_sessions, 2000);
 }
 
+/// Fewer than half of the filters are ready at each crash, so RejoinBackoff does not apply.
 TEST_F(CatchUpTest, CrashLoopHoldsExpiryOfAFullTableOnlyUntilItEnds) {
   ASSERT_EQ(cluster.insert_sessions(500, ProofLevel::kStrong), 500);
+  cluster.kill_node(5);
   for (int crash_index = 0; crash_index < 6; ++crash_index) {
     cluster.start_node(3);
     cluster.run_for(4s);

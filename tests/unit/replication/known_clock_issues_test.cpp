@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "replication/model/timing.h"
 #include "tests/unit/replication/test_cluster.h"
 
 namespace seawall::replication {
@@ -26,34 +27,6 @@ TEST(KnownClockIssues, FilterWhoseClockStoppedIsNotReadyWithAnOldTable) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(filter.lease.get_health(stopped_time), Health::kReady), "stopped_time");
 }
 
-TEST(KnownClockIssues, PacketThatWaitedAtAPausedNodeRevivesNoSession) {
-  for (const bool has_waiting_packet : {false, true}) {
-    TestCluster cluster{3, 3};
-    cluster.limits.timeouts.fill(1s);
-    cluster.start_all();
-    const NodeId tracker_id = cluster.get_primary() == 1 ? 2 : 1;
-    const SessionEntry entry{{Address::from_ipv4(1), Address::from_ipv4(2)}, {.proof = ProofLevel::kStrong}};
-    const auto has_session = [&] { return has_live_session(cluster, entry.key); };
-    TestNode& tracker = cluster.get_node(tracker_id);
-    tracker.replica.submit_inserts({&entry, 1}, InsertKind::kConfirmed, cluster.now);
-    ASSERT_TRUE(cluster.run_until([&] { return has_session() && tracker.table.find(entry.key).has_value(); }));
-    auto paused = cluster.nodes.extract(tracker_id);
-    ASSERT_TRUE(cluster.run_until([&] { return !has_session(); }, 10s));
-    cluster.run_for(5s);
-
-    SessionHit hit;
-    if (has_waiting_packet)
-      tracker.table.observe({&entry.key, 1}, tracker.lease.get_observer_mode(cluster.now), {&hit, 1});
-    cluster.nodes.insert(std::move(paused));
-    const bool is_revived = cluster.run_until(has_session, 3s);
-    if (has_waiting_packet) {
-      EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_revived), "is_revived");
-    } else {
-      EXPECT_FALSE(is_revived);
-    }
-  }
-}
-
 TEST(KnownClockIssues, SessionExpiresWithinItsBoundAfterASlowRecovery) {
   constexpr auto kIdleTimeout = 1s;
   constexpr Duration kLoadDuration = 2s;
@@ -72,6 +45,21 @@ TEST(KnownClockIssues, SessionExpiresWithinItsBoundAfterASlowRecovery) {
   cluster.get_node(1).replica.set_table_writable(true);
   ASSERT_TRUE(cluster.run_until([&] { return !has_live_session(cluster, entry.key); }, 10s));
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(cluster.now, expiry_deadline), "expiry_deadline");
+}
+
+TEST(KnownClockIssues, LoadingThirdVoterDoesNotStopTheTicksAfterARecovery) {
+  TestCluster cluster{3, 2};
+  cluster.start_all();
+  ASSERT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
+  for (const NodeId voter : {1, 2}) cluster.kill_node(voter);
+  cluster.run_for(100ms);
+  cluster.start_node(1);
+  cluster.start_node(2).replica.set_table_writable(false);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_node(1).get_status().health == Health::kReady; }));
+  const Tick first_tick = cluster.get_node(0).get_status().tick;
+  cluster.run_for(8 * kLocalTickDuration);
+  const int32_t tick_count = cluster.get_node(0).get_status().tick - first_tick;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(tick_count, 4), "tick_count");
 }
 
 }  // namespace

@@ -51,19 +51,6 @@ TEST_F(KnownIssueTest, TwoRestartedVotersRecoverWithoutAStoppedFilter) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_recovered), "has_recovered");
 }
 
-TEST_F(KnownIssueTest, GrantedDrainsKeepTheInsertQuorum) {
-  start_cluster(10s);
-  const auto start_drain = [](Replica& replica, RequestId id, Instant now) { replica.start_drain(id, false, now); };
-  for (const NodeId id : {NodeId{3}, NodeId{4}, NodeId{2}}) {
-    if (cluster.run_request(id, start_drain).outcome != RequestOutcome::kSucceeded) continue;
-    cluster.run_request(id, &Replica::finish_drain);
-    cluster.kill_node(id);
-  }
-  cluster.run_for(1s);
-  const size_t inserted_count = cluster.insert_sessions(1, ProofLevel::kStrong);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(inserted_count, 1), "inserted_count");
-}
-
 TEST_F(KnownIssueTest, SessionsExpireAfterTheLossOfATrackerThatNoRouterWatches) {
   start_cluster(4s);
   for (const NodeId tracker : {0, 1, 2}) cluster.get_node(tracker).routing = {.may_have_stale_session = false};

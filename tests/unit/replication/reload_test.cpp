@@ -209,6 +209,18 @@ TEST_F(ReloadTest, LoadingVoterThatAnswersPollsEstablishesSessions) {
   EXPECT_EQ(count_forwarded(0, 1, 1), 0);
 }
 
+TEST_F(ReloadTest, LoadingVoterWithALongRoundTripEstablishesSessions) {
+  expire_sessions(1);
+  cluster.kill_node(0);
+  cluster.run_for(4s);
+  for (const auto& [id, node] : cluster.nodes) node->bulk_resume_time = cluster.now + 1min;
+  cluster.start_node(0).send_delay = 200ms;
+  cluster.run_for(1s);
+  cluster.insert_sessions(1, ProofLevel::kStrong);
+  EXPECT_TRUE(cluster.run_until([this] { return count_forwarded(kOtherFilter, kCapacity + 1, 1) == 1; }));
+  EXPECT_EQ(count_forwarded(0, 1, 1), 0);
+}
+
 TEST_F(ReloadTest, UncommittedInsertOfAnOldPrimaryExpiresDuringItsAbsence) {
   expire_sessions(1);
   const NodeId primary = cluster.get_primary();
@@ -275,7 +287,6 @@ TEST_F(ReloadTest, FilterInUseFetchesExtraSessionsOrWithdrawsWithin250Millisecon
   EXPECT_TRUE(cluster.run_until(has_stopped_dropping, 250ms));
 }
 
-/// A known issue of the README.
 TEST_F(ReloadTest, FilterWithItsOwnExtraSessionsFetchesOthersOrWithdrawsWithin250Milliseconds) {
   cluster.options.stored_rules = cluster.get_node(kFilter).running_rules;
   const TestNode& holder = start_holder_of_extra_sessions();
@@ -287,8 +298,50 @@ TEST_F(ReloadTest, FilterWithItsOwnExtraSessionsFetchesOthersOrWithdrawsWithin25
   const auto has_stopped_dropping = [&] {
     return !filter.lease.is_serving || count_forwarded(kOtherFilter, kCapacity + 1, 400) == 400;
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.run_until(has_stopped_dropping, 250ms)), "has_stopped_dropping");
-  EXPECT_TRUE(cluster.run_until(has_stopped_dropping));
+  EXPECT_TRUE(cluster.run_until(has_stopped_dropping, 250ms));
+  EXPECT_FALSE(cluster.run_until([&] { return !holder.lease.is_serving || !has_stopped_dropping(); }));
+  EXPECT_TRUE(filter.lease.is_serving);
+}
+
+/// A known issue of the README. Each filter has a session that the other lacks, so neither can replace the other.
+TEST_F(ReloadTest, DivergedFiltersExchangeExtraSessionsWithin250Milliseconds) {
+  constexpr uint32_t kFirstRemote = 900'000;
+  constexpr uint32_t kExtraCount = 50;
+  expire_sessions();
+  for (const NodeId id : {kFilter, kOtherFilter}) {
+    TestNode& filter = cluster.get_node(id);
+    for (uint32_t index = 0; index < kExtraCount; ++index) {
+      const SessionEntry extra{make_key(kFirstRemote + (id - kFilter) * kExtraCount + index),
+                               {filter.get_status().tick + 5, ProofLevel::kStrong}};
+      filter.table.merge({&extra, 1}, false);
+    }
+  }
+  const auto has_diverged = [&](NodeId id) { return cluster.get_node(id).get_status().counters.divergences != 0; };
+  ASSERT_TRUE(cluster.run_until([&] { return has_diverged(kFilter) && has_diverged(kOtherFilter); }));
+  for (const NodeId voter : {0, 1}) cluster.kill_node(voter);
+  cluster.cut_link(kFilter, kOtherFilter);
+  cluster.run_for(4s);
+  ASSERT_TRUE(cluster.get_node(kFilter).lease.is_serving && cluster.get_node(kOtherFilter).lease.is_serving);
+  cluster.link_delay = 10ms;
+  cluster.cut_links.clear();
+  const auto has_all_sessions = [&] {
+    EXPECT_TRUE(cluster.get_node(kFilter).lease.is_serving && cluster.get_node(kOtherFilter).lease.is_serving);
+    return count_forwarded(kFilter, kFirstRemote, 2 * kExtraCount) == size_t{2} * kExtraCount;
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.run_until(has_all_sessions, 250ms)), "has_all_sessions");
+  EXPECT_TRUE(cluster.run_until(has_all_sessions));
+}
+
+TEST_F(ReloadTest, FiltersThatRestoredTheSameVersionStayInUse) {
+  cluster.options.stored_rules = cluster.get_node(kFilter).running_rules;
+  start_holder_of_extra_sessions();
+  const TestNode& first = start_from_image(kFilter, earlier_image);
+  const TestNode& second = start_from_image(kOtherFilter, earlier_image);
+  cluster.cut_link(kFilter, kOtherFilter);
+  ASSERT_TRUE(cluster.run_until([&] { return first.lease.is_serving && second.lease.is_serving; }));
+  cluster.link_delay = 10ms;
+  cluster.cut_links.clear();
+  EXPECT_FALSE(cluster.run_until([&] { return !first.lease.is_serving || !second.lease.is_serving; }));
 }
 
 TEST_F(ReloadTest, FilterStaysInUseBesideAReloadedOneWithoutExtraSessions) {
@@ -307,7 +360,7 @@ TEST_F(ReloadTest, FilterReturnsWhenTheHolderOfExtraSessionsDies) {
   EXPECT_TRUE(cluster.run_until([&] { return filter.lease.is_serving; }, 120ms));
 }
 
-/// A known issue of the README. With the default BFD timers, a router withdraws a silent filter after 60 ms.
+/// With the default BFD timers, a router withdraws a silent filter after 60 ms.
 TEST_F(ReloadTest, FilterReturnsBeforeTheRouterWithdrawsAPausedHolder) {
   start_holder_of_extra_sessions();
   cluster.link_delay = 10ms;
@@ -315,8 +368,49 @@ TEST_F(ReloadTest, FilterReturnsBeforeTheRouterWithdrawsAPausedHolder) {
   ASSERT_TRUE(cluster.run_until([&] { return !filter.lease.is_serving; }));
   const auto paused = cluster.nodes.extract(kFilter);
   const auto has_returned = [&] { return filter.lease.is_serving; };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.run_until(has_returned, 60ms)), "has_returned");
   EXPECT_TRUE(cluster.run_until(has_returned, 60ms));
+  EXPECT_FALSE(cluster.run_until([&] { return !has_returned(); }, 1s));
+}
+
+TEST_F(ReloadTest, FilterWithdrawsAgainOnlyIfTheResumedHolderKeptItsRouter) {
+  TestNode& holder = start_holder_of_extra_sessions();
+  cluster.link_delay = 10ms;
+  const TestNode& filter = cluster.get_node(kOtherFilter);
+  const auto has_withdrawn = [&] { return !filter.lease.is_serving; };
+  ASSERT_TRUE(cluster.run_until(has_withdrawn));
+  for (const bool has_router : {true, false}) {
+    auto paused = cluster.nodes.extract(kFilter);
+    cluster.run_for(55ms);
+    cluster.nodes.insert(std::move(paused));
+    ASSERT_FALSE(has_withdrawn());
+    cluster.run_for(5ms);
+    holder.routing = has_router ? kRouted : kUnrouted;
+    EXPECT_EQ(cluster.run_until(has_withdrawn, 200ms), has_router);
+  }
+}
+
+TEST_F(ReloadTest, FilterStaysOutDuringAPauseThatSlowBfdTimersTolerate) {
+  start_holder_of_extra_sessions().routing.detection_time = 900ms;
+  cluster.link_delay = 5ms;
+  const TestNode& filter = cluster.get_node(kOtherFilter);
+  ASSERT_TRUE(cluster.run_until([&] { return !filter.lease.is_serving; }));
+  const auto paused = cluster.nodes.extract(kFilter);
+  EXPECT_FALSE(cluster.run_until([&] { return filter.lease.is_serving; }, 60ms));
+}
+
+TEST_F(ReloadTest, FilterReturnsBeforeAnInterruptedHolderWithdraws) {
+  const TestNode& holder = start_holder_of_extra_sessions();
+  cluster.link_delay = 10ms;
+  const TestNode& filter = cluster.get_node(kOtherFilter);
+  ASSERT_TRUE(cluster.run_until([&] { return !filter.lease.is_serving; }));
+  const RequestId request = cluster.start_request(kFilter, &Replica::announce_shutdown);
+  EXPECT_TRUE(cluster.run_until([&] { return filter.lease.is_serving; }, 20ms));
+  EXPECT_FALSE(cluster.run_until([&] { return cluster.results.contains(request); }, 100ms));
+  cluster.wait_for_result(request);
+  EXPECT_TRUE(holder.lease.is_serving);
+  cluster.run_request(kFilter, &Replica::start_shutdown);
+  EXPECT_FALSE(holder.lease.is_serving);
+  EXPECT_FALSE(cluster.run_until([&] { return !filter.lease.is_serving; }, 1s));
 }
 
 TEST_F(ReloadTest, FilterConfirmsTheImageOfAVoterWithoutAPrimary) {
@@ -379,6 +473,22 @@ TEST_F(ExtraSessionTest, FilterThatReachesOnlyACopyGetsAllSessions) {
     EXPECT_TRUE(!is_serving(5) || has_all_sessions(5));
     return is_serving(5);
   }));
+}
+
+/// Has more filters than one node polls at a time.
+class LargeSiteReloadTest : public ReloadTest {
+ protected:
+  LargeSiteReloadTest() : ReloadTest(24) {}
+};
+
+TEST_F(LargeSiteReloadTest, FilterStaysOutUntilItHasTheExtraSessions) {
+  start_holder_of_extra_sessions();
+  for (NodeId id = kOtherFilter + 1; id < kFilter + 24; ++id) cluster.kill_node(id);
+  cluster.link_delay = 10ms;
+  const TestNode& filter = cluster.get_node(kOtherFilter);
+  ASSERT_TRUE(cluster.run_until([&] { return !filter.lease.is_serving; }));
+  ASSERT_TRUE(cluster.run_until([&] { return filter.lease.is_serving; }));
+  EXPECT_EQ(count_forwarded(kOtherFilter, kCapacity + 1, 400), 400);
 }
 
 }  // namespace

@@ -106,6 +106,32 @@ TEST_F(SnapshotTimeoutTest, TransferFinishesWhenEveryDonorStallsRepeatedly) {
   EXPECT_LE(get_filter_status().counters.snapshots_started, 3);
 }
 
+TEST_F(SnapshotTimeoutTest, RecoveryFinishesWhenItsOnlySourceStallsRepeatedly) {
+  ASSERT_EQ(cluster.insert_sessions(10, ProofLevel::kStrong), 10);
+  for (const NodeId id : kVoters) cluster.start_node(id);
+  for (int stall_count = 0; stall_count < 30 && !cluster.are_all_ready(); ++stall_count) {
+    cluster.get_node(kFilter).bulk_resume_time = cluster.now + 2s;
+    cluster.run_for(2s + 30ms);
+  }
+  EXPECT_TRUE(cluster.are_all_ready());
+  for (const NodeId id : kVoters) EXPECT_EQ(cluster.get_node(id).table.get_counts().total, 10);
+}
+
+TEST_F(SnapshotTimeoutTest, RecoveryFinishesWhenItsRestoredSourceStallsRepeatedly) {
+  ASSERT_EQ(cluster.insert_sessions(10, ProofLevel::kStrong), 10);
+  cluster.run_for(1s);
+  const std::vector<SharedBytes> image = cluster.get_node(0).get_image();
+  for (const NodeId id : kVoters) cluster.start_node(id);
+  TestNode& source = cluster.start_node(kFilter);
+  for (const SharedBytes& record : image) ASSERT_TRUE(source.replica.restore_record(*record));
+  for (int stall_count = 0; stall_count < 30 && !cluster.are_all_ready(); ++stall_count) {
+    source.bulk_resume_time = cluster.now + 2s;
+    cluster.run_for(2s + 30ms);
+  }
+  EXPECT_TRUE(cluster.are_all_ready());
+  for (const NodeId id : kVoters) EXPECT_EQ(cluster.get_node(id).table.get_counts().total, 10);
+}
+
 TEST_F(SnapshotTimeoutTest, WaitForTheOnlyDonorEndsWhenAnotherAnswers) {
   for (const NodeId id : {1, 2}) cluster.cut_link(id, kFilter);
   start_transfer();

@@ -39,13 +39,15 @@ void TestNode::send(NodeId target, Channel channel, SharedBytes message) {
     bulk_resume_time = std::max(cluster_.now, bulk_resume_time) + part_transmission_time;
   }
   const Instant send_time = channel == Channel::kBulk ? std::max(cluster_.now, bulk_resume_time) : cluster_.now;
-  node.deliveries_.emplace(send_time + cluster_.link_delay,
+  node.deliveries_.emplace(send_time + send_delay + cluster_.link_delay,
                            [&node, source = id_, channel, message = std::move(message)](Instant now) {
                              node.receive_message(source, channel, message, now);
                            });
 }
 
 void TestNode::receive_message(NodeId source, Channel channel, SharedBytes message, Instant now) {
+  if (receives_wire_version_1) message = downgrade_message(message);
+  if (!message) return;
   if (!has_released_decisions) return replica.on_message(source, channel, *message, now);
   const Message decoded = decode_message(*message);
   if (const auto* request = std::get_if<Request>(&decoded)) {
@@ -83,6 +85,7 @@ void TestNode::store_rules(const RuleSet& rule_set) {
 }
 
 void TestNode::edit_rules(const RuleEditBatch& batch) {
+  ++edit_batch_count;
   const auto content = std::make_shared<Bytes>(*batch.base.content);
   uint64_t version = std::max(batch.base.id.version, batch.version_min);
   for (const SharedBytes& edit : batch.edits) {

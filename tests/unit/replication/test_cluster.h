@@ -47,6 +47,7 @@ class TestNode final : public Environment {
   void publish_lease(const Lease& published) override { lease = published; }
   void report_event(const Event& event) override {
     if (event.kind == EventKind::kStillUnready) unready_reports.push_back(event.description);
+    if (event_listener) event_listener(event);
   }
   void complete_request(RequestId request, const RequestResult& result) override;
   /// Returns 0 until this process has committed an image.
@@ -66,19 +67,24 @@ class TestNode final : public Environment {
  public:
   Lease lease;
   RuleSet running_rules;
+  size_t edit_batch_count = 0;
   ClassMoveProgress class_move_progress{kUnlimited};
   size_t disk_queued_bytes = 0;
   std::vector<std::string> disk_problems;
   std::vector<std::string> unready_reports;
+  std::function<void(const Event&)> event_listener;
   SessionTable table;
   Replica replica;
   Routing routing = kRouted;
   bool can_load_rules = true;
   bool has_wire_version_1 = false;
+  bool receives_wire_version_1 = false;
   /// As the primary, it decides as release 0.1.0 did: the adoption of a stored session only refreshes it, and an
   /// expected version of 0 is compared like any other.
   bool has_released_decisions = false;
   Duration rule_store_delay{};
+  /// Added to the cluster's `link_delay` for messages from this node.
+  Duration send_delay{};
   /// Bulk messages from this node are delivered no earlier than this, as if its bulk thread were descheduled.
   Instant bulk_resume_time;
   /// Each snapshot part from this node occupies its bulk channel for this long, as on a link with a rate limit.

@@ -60,6 +60,29 @@ class RuleEditorTest : public testing::Test {
   int64_t now = 1'800'000'000;
 };
 
+TEST_F(RuleEditorTest, OnlyAChangeOfItsDependenciesOutdatesASessionCheck) {
+  const auto make_edit = [](uint32_t host, const std::string& service) {
+    return ServerEdit{.added_servers = {make_server(host, service), make_server(host + 1, service)},
+                      .replaces_existing = true};
+  };
+  const auto apply_after = [&](const Operation& concurrent, const Operation& checked) {
+    editor = {make_spec(1), {}};
+    ChangeRequest request{.id = ++last_request_id, .known_version = 1, .operation = checked};
+    request.session_check = {1, RuleEditor(editor).apply_request(request, now).dependency_hash};
+    EXPECT_EQ(apply_operation(concurrent).status, kApplied);
+    return apply_request(request).status;
+  };
+  const Push prefix_push{encode(make_spec(10, "[[protected]]\nprefix = '192.0.2.0/25'"))};
+  const Push rule_push{encode(make_spec(10, "[[rule]]\naction = 'deny'\nttl = 1"))};
+  const ServerEdit single_edit{.added_servers = {make_server(1, "udp/1")}};
+  EXPECT_EQ(apply_after(make_edit(1, "udp/1"), prefix_push), kCheckOutdated);
+  EXPECT_EQ(apply_after(prefix_push, make_edit(1, "udp/1")), kCheckOutdated);
+  EXPECT_EQ(apply_after(make_edit(1, "udp/1"), make_edit(2, "udp/2")), kCheckOutdated);
+  EXPECT_EQ(apply_after(make_edit(1, "udp/1"), make_edit(3, "udp/2")), kApplied);
+  EXPECT_EQ(apply_after(make_edit(1, "udp/1"), rule_push), kApplied);
+  EXPECT_EQ(apply_after(single_edit, prefix_push), kApplied);
+}
+
 TEST_F(RuleEditorTest, PushOfAnOutdatedCopyRevertsNoEdit) {
   Spec file = make_spec(2);
   file.servers = {make_server(1, "udp/1"), make_server(2, "udp/2"), make_server(3, "udp/3")};

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "session/slot.h"
 #include "session/table.h"
 #include "tests/unit/session/session_builder.h"
 
@@ -69,6 +70,26 @@ class TableAdoptionTest : public testing::Test {
     }
   }
 
+  /// Inverts `mask` in the word at `word_index` of the first occupied IPv4 slot, and reloads without a snapshot's
+  /// entries. Returns the number of sessions that are lost.
+  size_t count_lost_after_damage(size_t word_index, uint64_t mask) {
+    table_->clear(make_clock(90));
+    merge_entries(0, kEntryCount);
+    auto* words = reinterpret_cast<uint64_t*>(arrays_[0].data());
+    while (SlotState{*words}.is_empty() || SlotState{*words}.has(SlotState::kIpv6)) words += 2;
+    const uint64_t original_state = words[0];
+    words[word_index] ^= mask;
+    EXPECT_FALSE(table_->verify_partition(0));
+    const bool has_original_value = word_index == 0 && words[0] == original_state;
+    table_->reset_for_reload(table_->get_clock(), /*restarts_timeouts=*/false);
+    table_->discard_suspect_entries();
+    EXPECT_TRUE(table_->verify_partition(0));
+    EXPECT_TRUE(has_original_value || SlotState{words[0]}.is_empty());
+    size_t lost_count = 0;
+    for (uint32_t index = 0; index < kEntryCount; ++index) lost_count += table_->find(make_test_key(index)) ? 0 : 1;
+    return lost_count;
+  }
+
   void expect_equal_tables() {
     EXPECT_EQ(table_->get_digest(), reference_.get_digest());
     EXPECT_EQ(table_->get_counts().weak, reference_.get_counts().weak);
@@ -104,9 +125,21 @@ TEST_F(TableAdoptionTest, AnAdoptedTableContinuesLikeOneThatNeverStopped) {
   EXPECT_EQ(table_->get_counts().total, 0);
 }
 
-TEST_F(TableAdoptionTest, DirtyBitsAndUnreplicatedEntriesAreDropped) {
+TEST_F(TableAdoptionTest, OnlyUnexpiredExtraSessionsStayDirty) {
   for (uint32_t index = 0; index < kEntryCount + 100; index += 7) table_->mark_dirty(make_entry(index));
   ASSERT_TRUE(adopt_table());
+  size_t extra_count = 0;
+  for (uint32_t index = kEntryCount; index < kEntryCount + 100; ++index) {
+    const bool is_extra = index % 7 == 0 && !reference_.get_clock().is_expired(make_entry(index).value);
+    ASSERT_EQ(table_->find(make_test_key(index)).has_value(), is_extra) << index;
+    extra_count += is_extra ? 1 : 0;
+  }
+  EXPECT_TRUE(table_->has_local_entries());
+  std::vector<SlotIndex> slot_indexes;
+  ASSERT_TRUE(table_->take_dirty(kEntryCount, slot_indexes));
+  EXPECT_EQ(slot_indexes.size(), extra_count);
+  table_->drop_unreplicated(slot_indexes);
+  EXPECT_FALSE(table_->has_local_entries());
   expect_equal_tables();
 }
 
@@ -137,6 +170,20 @@ TEST_F(TableAdoptionTest, ReclaimPassDoesNotHideACorruptedKey) {
   Bytes entries;
   EXPECT_FALSE(table_->encode_verified_partition(0, entries));
   EXPECT_TRUE(table_->encode_verified_partition(1, entries));
+}
+
+TEST_F(TableAdoptionTest, SingleBitErrorCostsNoOtherSession) {
+  for (unsigned bit = 0; bit < 64; ++bit) {
+    const uint64_t mask = uint64_t{1} << bit;
+    EXPECT_EQ(count_lost_after_damage(1, mask), 1) << "address bit " << bit;
+    if (bit <= 32 || bit >= 42) {
+      EXPECT_EQ(count_lost_after_damage(0, mask), bit <= 32 ? 1 : 0) << "state bit " << bit;
+    }
+  }
+}
+
+TEST_F(TableAdoptionTest, UnexplainedDamageDiscardsThePartition) {
+  for (const size_t word_index : {0, 1}) EXPECT_GT(count_lost_after_damage(word_index, uint64_t{0x15} << 44), 1);
 }
 
 TEST_F(TableAdoptionTest, LostOverflowCountsPreventAdoption) {

@@ -1,5 +1,6 @@
 #include "tests/simulation/campaign.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <thread>
@@ -50,6 +51,17 @@ TEST(Campaign, FurtherSeedsHaveNoViolation) {
   EXPECT_EQ(result.violating_run_count, 0) << format_campaign(result);
 }
 
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST(Campaign, NodesWhoseClocksStoppedReviveNoSession) {
+  EXPECT_NONFATAL_FAILURE(expect_no_violation(generate_scenario(51'010'839), "pause-with-clock {1,5,6}"),
+                          "has_violation");
+}
+
+// A known issue of the README.
+TEST(Campaign, SessionIsEstablishedInTimeAfterThePrimaryLosesPower) {
+  EXPECT_NONFATAL_FAILURE(expect_no_violation(generate_scenario(52'000'895), "power-loss {}+primary"), "has_violation");
+}
+
 // The primary's clock rate is 200%, and a ready filter receives the activation before the rule set's content.
 TEST(Campaign, PushOnAFastPrimaryOutlastsTheRuleSwapGrace) {
   const CampaignResult result = run_campaign({.first_seed = 97'740, .seed_count = 1, .thread_count = 1});
@@ -89,6 +101,11 @@ TEST(Campaign, BatchFromBeforeASnapshotRevivesNoSession) {
 // Voter 2 submits inserts during a snapshot load, and its links deliver them 12 s later.
 TEST(Campaign, StalledInsertOfALoadingNodeRevivesNoSession) {
   expect_no_violation(generate_scenario(406'187), "stall-links {0,1,3,4,5} start=7719 duration=12645");
+}
+
+// One voter fails permanently. The primary returns from a network partition and first hears a restarted filter.
+TEST(Campaign, ReturningVoterStaysIntactBesideARestartedFilter) {
+  expect_no_violation(generate_scenario(1'311'189), "kill {4} start=6302 duration=167");
 }
 
 // One voter is lost or has left, another fails permanently, and one of the two filters restarts.

@@ -51,8 +51,7 @@ TEST(KnownStateLoss, OldDisksAwaitAVoterThatWasAddedLater) {
 TEST(KnownStateLoss, DamagedOnlyHolderKeepsItsIntactSessions) {
   const Scenario scenario = generate_scenario(910'082);
   ASSERT_NE(format_scenario(scenario).find("flip-bits {1} start=3318"), std::string::npos);
-  const bool is_lost = Simulation(scenario).run_scenario().findings.contains(Finding::kEarlyExpiry);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost), "is_lost");
+  EXPECT_FALSE(Simulation(scenario).run_scenario().findings.contains(Finding::kEarlyExpiry));
 }
 
 }  // namespace

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/file.h"
 #include "session/entry_codec.h"
@@ -100,6 +99,21 @@ TEST_F(HistoryTest, BoundsTheLastActivityByTheTimeoutThatAppliedThen) {
   }
 }
 
+TEST_F(HistoryTest, ExtendsOnlyTheRangesThatContainTheReturnOfALostNode) {
+  for (const auto& [active_second, expected_min] : {std::pair{60, 48s}, {88, 18s}, {120, 108s}}) {
+    HistoryQuery query({}, kEpoch, kEpoch + 1h);
+    for (int second = 0; second < 130; ++second) {
+      HistoryBlock block = make_block(second);
+      if (second == 10) block.events.push_back({block.time, "member_lost", "filter-2 was lost"});
+      if (second == 20) block.events.push_back({block.time, "member_lost", "filter-1 was lost"});
+      if (second == 80) block.events.push_back({block.time, "member_joined", "filter-1 joined"});
+      query.add_block(block);
+    }
+    query.add_live_session({kKey, {get_tick(active_second), ProofLevel::kWeak}});
+    EXPECT_EQ(query.take_records().at(0).last_activity_min, kEpoch + expected_min);
+  }
+}
+
 TEST_F(HistoryTest, GapLastsFromTheLastRecordUntilTheTableIsVerified) {
   for (const char* event_kind : {"snapshot_started", "health_changed"}) {
     std::array blocks{make_block(1), make_block(5), make_block(6), make_block(7), make_block(8)};
@@ -116,12 +130,14 @@ TEST_F(HistoryTest, GapLastsFromTheLastRecordUntilTheTableIsVerified) {
 class ClassChangeHistoryTest : public HistoryTest {
  protected:
   /// The session's only packet is at 10 s, and a later change to class 0 has raised its active_until.
-  static std::optional<WallTime> find_last_activity_min(uint8_t first_class) {
+  static std::optional<WallTime> find_last_activity_min(uint8_t first_class, std::optional<SiteEvent> event = {}) {
     HistoryQuery query({}, kEpoch, kEpoch + 1h);
     for (int second = 0; second < 100; ++second) {
       HistoryBlock block = make_block(second);
       const SessionEntry started{kKey, {get_tick(18), ProofLevel::kStrong, first_class}};
       if (second == 10) encode_entries(std::array{started}, block.started_entries);
+      block.timeouts = {40};
+      if (event && event->time == block.time) block.events.push_back(*event);
       query.add_block(block);
     }
     query.add_live_session({kKey, {get_tick(90), ProofLevel::kStrong}});
@@ -131,9 +147,15 @@ class ClassChangeHistoryTest : public HistoryTest {
 
 TEST_F(ClassChangeHistoryTest, ChangeOfClassIsNoPacket) { EXPECT_EQ(find_last_activity_min(1), kEpoch + 10s); }
 
-// A known issue of the README: the history has no record of a change of class.
 TEST_F(ClassChangeHistoryTest, ReturnToTheFirstClassIsNoPacket) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(find_last_activity_min(0), kEpoch + 10s), "find_last_activity_min");
+  for (const char* services : {"198.51.100.7:1 198.51.100.7:27015 ", ""}) {
+    EXPECT_EQ(find_last_activity_min(0, {{kEpoch + 80s, kTimeoutClassesChanged, services}}), kEpoch + 10s) << services;
+  }
+}
+
+TEST_F(ClassChangeHistoryTest, IgnoresAChangeAtAnotherServiceOrBeforeTheLastRefresh) {
+  EXPECT_EQ(find_last_activity_min(0, {{kEpoch + 80s, kTimeoutClassesChanged, "198.51.100.7:1 "}}), kEpoch + 78s);
+  EXPECT_EQ(find_last_activity_min(0, {{kEpoch + 50s, kTimeoutClassesChanged, ""}}), kEpoch + 78s);
 }
 
 TEST_F(HistoryTest, SelectsByPeriodAndByEitherEnd) {

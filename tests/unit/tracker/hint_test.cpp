@@ -40,6 +40,32 @@ TEST(ExpectedReply, FollowsOnlyARequestOfTheServer) {
   }
 }
 
+/// Returns the number of hints for a packet from port 51000 to port 53, if a service has ports 50000 to `last_port`.
+size_t count_dns_port_hints(uint16_t last_port, std::string_view payload) {
+  TestTracker tracker(rules::parse_rules(
+      fmt::format("version = 1\n[[protected]]\nprefix = '203.0.113.0/24'\nservices = ['udp/50000-{}']", last_port),
+      "test.toml"));
+  tracker.mirror_udp({kRemote, kServer, 53, 51'000}, true, payload);
+  return tracker.intake.get_requests().size();
+}
+
+TEST(ExpectedReply, LookupFromANarrowServiceExpectsItsReply) {
+  EXPECT_EQ(count_dns_port_hints(50'999, "01"), 1);  // The server's port is unlisted.
+  EXPECT_EQ(count_dns_port_hints(54'096, "01"), 1);  // The service has 4,097 ports.
+  // A stub resolver, one with EDNS and the AD flag, and an iterative resolver with the CD flag.
+  for (const std::string header :
+       {"abcd 0100 0001 0000 0000 0000", "abcd 0120 0001 0000 0000 0001", "abcd 0010 0001 0000 0000 0001"}) {
+    EXPECT_EQ(count_dns_port_hints(52'000, header + " 016100 0001 0001"), 1) << header;
+  }
+}
+
+TEST(ExpectedReply, FollowsNoAnswerOfANarrowServiceToAReflector) {
+  for (const std::string_view answer : {"01", "abcd 0100 0001 0000 00", "0000 0000 0000 0000 0000 0000",
+                                        "abcd 8180 0001 0000 0000 0000 016100 0001 0001"}) {
+    EXPECT_EQ(count_dns_port_hints(52'000, answer), 0) << answer;
+  }
+}
+
 rules::Spec make_spec_with_closed_ports() {
   return rules::parse_rules("version = 1\nprotected = [{ prefix = '203.0.113.0/24', services = ['tcp/80'] }]",
                             "test.toml");

@@ -1,0 +1,95 @@
+// The input that waits at a tracker while it is paused.
+
+#include <gtest/gtest.h>
+
+#include "tests/unit/replication/test_cluster.h"
+
+namespace seawall::replication {
+namespace {
+
+class WaitingInputTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.limits.timeouts.fill(1s);
+    cluster.start_all();
+    tracker_id = cluster.get_primary() == 1 ? 2 : 1;
+    tracker = &cluster.get_node(tracker_id);
+  }
+  void submit_flow(TestNode& node) { node.replica.submit_inserts({&entry, 1}, InsertKind::kConfirmed, cluster.now); }
+  void establish_session() {
+    submit_flow(*tracker);
+    ASSERT_TRUE(cluster.run_until([&] { return has_session() && tracker->table.find(entry.key).has_value(); }));
+  }
+  bool has_session() { return cluster.get_node(0).table.find(entry.key).has_value(); }
+  bool wait_for_session(Duration timeout) {
+    return cluster.run_until([&] { return has_session(); }, timeout);
+  }
+  bool wait_for_expiry(Duration timeout) {
+    return cluster.run_until([&] { return !has_session(); }, timeout);
+  }
+  void observe_packet(uint8_t outdated_classes) {
+    ObserverMode mode = tracker->lease.get_observer_mode(cluster.now);
+    mode.outdated_classes = outdated_classes;
+    SessionHit hit;
+    tracker->table.observe({&entry.key, 1}, mode, {&hit, 1});
+    EXPECT_TRUE(hit);
+  }
+  /// Pauses the tracker until the session has expired, and returns whether its resume revives it. Without
+  /// `outdated_classes`, no packet has waited.
+  bool is_revived_by_resume(std::optional<uint8_t> outdated_classes) {
+    establish_session();
+    auto paused = cluster.nodes.extract(tracker_id);
+    EXPECT_TRUE(wait_for_expiry(10s));
+    cluster.run_for(5s);
+    if (outdated_classes) observe_packet(*outdated_classes);
+    cluster.nodes.insert(std::move(paused));
+    return wait_for_session(3s);
+  }
+
+  TestCluster cluster{3, 3};
+  NodeId tracker_id = 0;
+  TestNode* tracker = nullptr;
+  /// Its timeout class is 0.
+  SessionEntry entry{{Address::from_ipv4(1), Address::from_ipv4(2)}, {.proof = ProofLevel::kStrong}};
+};
+
+TEST_F(WaitingInputTest, PauseWithoutAPacketRevivesNoSession) { EXPECT_FALSE(is_revived_by_resume(std::nullopt)); }
+
+TEST_F(WaitingInputTest, PacketThatWaitedAtAPausedNodeRevivesNoSession) { EXPECT_FALSE(is_revived_by_resume(0b01)); }
+
+TEST_F(WaitingInputTest, PacketWithinTheTimeoutOfItsClassRestoresTheSession) {
+  EXPECT_TRUE(is_revived_by_resume(0b10));
+}
+
+TEST_F(WaitingInputTest, OutdatedPacketRefreshesASessionThatAHoldHasKept) {
+  for (const NodeId voter : {0, 1, 2}) cluster.get_node(voter).routing = {.may_have_stale_session = false};
+  establish_session();
+  auto paused = cluster.nodes.extract(tracker_id);
+  ASSERT_FALSE(wait_for_expiry(10s));
+  observe_packet(0b01);
+  cluster.nodes.insert(std::move(paused));
+  EXPECT_FALSE(wait_for_expiry(1s));
+}
+
+TEST_F(WaitingInputTest, FlowThatIsConfirmedUnderTheRulesFromBeforeAPauseRevivesNoSession) {
+  auto paused = cluster.nodes.extract(tracker_id);
+  const auto edit_rules = [](Replica& replica, RequestId id, Instant now) {
+    replica.edit_rules(id, std::make_shared<const Bytes>(1, 1), now);
+  };
+  ASSERT_EQ(cluster.run_request(0, edit_rules).outcome, RequestOutcome::kSucceeded);
+  submit_flow(cluster.get_node(0));
+  ASSERT_TRUE(wait_for_session(1s));
+  ASSERT_TRUE(wait_for_expiry(10s));
+
+  tracker->can_load_rules = false;
+  cluster.nodes.insert(std::move(paused));
+  cluster.run_for(200ms);
+  ASSERT_LE(cluster.get_node(0).table.get_clock().tick - tracker->table.get_clock().tick, 1);
+  submit_flow(*tracker);
+  EXPECT_FALSE(wait_for_session(2s));
+  submit_flow(*tracker);
+  EXPECT_TRUE(wait_for_session(250ms));
+}
+
+}  // namespace
+}  // namespace seawall::replication
