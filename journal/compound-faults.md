@@ -71,4 +71,4 @@ A searching node polls 16 peers at a time instead of 8, and a poll has grown by 
 peer within 250 ms, so the test of its traffic now allows 380 kB/s instead of 165.
 
 The backoff for crash-looping nodes is gone. P4 lets a full table refuse new flows, and the backoff kept healthy nodes out for
-up to 640 s.
+up to 640 s. It was later [restored](bugs/crash-loop-holds-expiry.md).

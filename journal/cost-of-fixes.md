@@ -48,6 +48,38 @@ By the medians of f0971ee against the release's second run, a filter scrubs 28% 
 the p99 delay is five times as long. Those three medians lie within the ranges of 16ee08e, so these runs show no further cost in them.
 The longest added delay reached 177 ms, against 150 ms with 16ee08e.
 
+### With ad34af0
+
+The same method. **One of the three runs of ad34af0 failed**, with two violations of P1. The first was that `filter-1` left the ready state
+without a fault, at 77.6 s; the lab detected no machine stall. The second violation's text and the nodes' logs were not kept, and the cause
+was not determined; [U2](bugs/U2-withdrawal-under-clock-drift.md) has the same symptom. No run disconnected a session, and at least 99.99% of the joins succeeded in each.
+
+| Measure | 1fad856 | ad34af0 |
+|---|---|---|
+| Seed | 15508, 9877, 19352 | 4048, 6928, 726 |
+| Verdict | All passed | Passed, passed, **failed** |
+| Violations of P1 | 0, 0, 0 | 0, 0, 2 |
+| Established packets dropped | 0, 0, 0 | 0, 0, 0 |
+| Packets lost on the way to the killed filter | 7,498, 9,167, 8,094 | 7,893, 7,045, 6,914 |
+| Million packets per filter CPU-second | 2.87, 2.49, 2.95 | 2.09, 2.16, 2.10 |
+| Slowest rejoin, s | 2.94, 4.68, 2.90 | 4.55, 4.70, 4.87 |
+| Peak memory of a node, GB | 1.94, 1.96, 1.94 | 2.07, 2.12, 2.07 |
+| Peak memory of a filter, GB | Not reported | 1.96, 1.96, 1.96 |
+| Longest gap for a player, ms | 67, 132, 67 | 114, 100, 100 |
+| Propagation p50, ms | 1.4, 2.0, 1.6 | 5.5, 5.5, 5.6 |
+| Propagation p99, ms | 6.3, 56.3, 6.4 | 14.3, 13.8, 14.6 |
+| Longest propagation, ms | 46, 240, 27 | 34, 39, 121 |
+| Added delay p50, ms | 0.23, 0.58, 0.22 | 0.38, 0.34, 0.37 |
+| Added delay p99, ms | 1.01, 23.0, 0.91 | 17.9, 7.0, 20.0 |
+| Longest added delay, ms | 34, 149, 53 | 253, 173, 200 |
+| Total wait of the CPUs for the host, s | 16, 1,920, 6 | 38, 5, 52 |
+| Machine stalls that the lab detected | 0, 7, 0 | 0, 0, 0 |
+
+By the medians, a filter scrubs 27% fewer packets per CPU-second than in the release, a rejoin takes 60% longer, and the p99 delay is 18 times as long.
+Against f0971ee, the median rate is 4% lower and the rejoin is no slower, but the median p99 delay rose from 4.2 to 17.9 ms, and the longest
+added delay from 177 to 253 ms. The two runs of ad34af0 with the longest delays also waited longer for the host than any run of f0971ee, and those
+two commits did not run alternately, so these runs do not show whether the code or the host caused that rise.
+
 ## `full-attack`
 
 All six runs failed, and none dropped a packet of an established session. Release 0.1.0 failed only because its lab did not reach the load.

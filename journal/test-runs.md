@@ -273,3 +273,8 @@ This case runs 19 nodes. It failed repeatedly beside builds and other clusters w
 | The same, with the harness above the nodes' priority | 2 of 4 lost 13 and 19% of the fragments; where was not traced |
 
 So a higher priority only moves the shortage of CPU time to the nodes, and it was not kept. The suite gives each worker 4 cores of its own.
+
+## Fresh seeds on de4737b
+
+Two of 10,000 valid runs from seed 51000000 have a violation, as they do on bee88f8. Seed 51010839 is [seeds-8](bugs/seeds-8-stopped-clocks-revive-a-session.md).
+In seed 51012016, five of seven nodes lose their disks while a sixth is paused, and a filter runs older rules. Those faults match [checks-6](bugs/checks-6-older-rules-without-a-holder.md); the run was not traced.

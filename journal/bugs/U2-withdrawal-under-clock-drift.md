@@ -15,3 +15,9 @@ error is continuous, and the loading of hints, which follows only a withdrawal.
 from an expired lease.
 
 **Test:** `test_clock_drift` is unchanged, and is marked as expected to fail only if a withdrawal is its sole problem.
+
+**A withdrawal with a measured cause:** On 435f729, `test_fault_scenario[primary-failure]` was invalid once, because a filter left `ready` during the setup.
+The lab recorded a machine stall of 74 ms, above the BFD detection time. Compilers and five leaked nodes of another run shared the machine.
+The unchanged test then passed 15 of 15 runs on 10a0999.
+On 8119387, `test_rotations_under_load_lose_no_packet` was invalid in the same way on an otherwise idle machine, with a stall of 51 ms and no lost packet.
+Both tests have the mark of `test_clock_drift`, which was invalid in that run too.

@@ -18,6 +18,9 @@
 
 A share of 1/64 passes the test, but takes sessions from unflooded services, and still refuses a service that asks for over 160.
 
+**Second attempt:** Weak sessions get the 8 extra sessions per address too (`experiments/open_fragment_bugs.patch`). That passes the test. But blind floods
+at six services then take the table to 95%, and an unflooded service gets 5 of 100 strong sessions instead of all.
+
 **Why no fix is possible:** A flood can make the same weak sessions as a popular service, and sessions are never evicted. If a service may
 grow until the table is full, a flood at it takes every entry from the others, which P4 forbids. Any rule that prevents that refuses it while entries
 are free, which P4 allows. Refused players continue as active flows.

@@ -1,4 +1,4 @@
-# The history reported packets that nobody sent after a timeout changed (open in two cases)
+# The history reported packets that nobody sent after a timeout changed
 
 **Found by:** a model tester (core).
 
@@ -11,8 +11,11 @@ longer timeout, or by a move, which raises `active_until` without a packet.
 **Fix:** The query also tries each earlier timeout of the class that applied when the stamp could have been made. If a
 session's class differs from that of its start record, the range begins at its start, which is wide but true.
 
-**Still open:** The history has no record of a move. If a session has returned to its first class, or the tracker did not
-record its start, a move still counts as a packet. A record of each move would change the history's format, and has not been tried.
+**Second case:** A move still counted as a packet if the session had returned to its first class, or the tracker had not recorded its start.
+The table now reports each change of class, and a tracker records the servers' endpoints as a `timeout_classes_changed` event, which queries
+do not list. Above 1,024 endpoints in 0.1 s, the event applies to all. The range of a session begins at its start if such an event at its endpoint
+may have set its `active_until`.
 
-**Test:** `HistoryTest.BoundsTheLastActivityByTheTimeoutThatAppliedThen`, `ClassChangeHistoryTest.ChangeOfClassIsNoPacket`.
-`ReturnToTheFirstClassIsNoPacket` is expected to fail.
+**Cost:** Other sessions that were live at that endpoint get the wide range too, for the longest timeout. The history's format is unchanged.
+
+**Tests:** `HistoryTest.BoundsTheLastActivityByTheTimeoutThatAppliedThen`, `ClassChangeHistoryTest` and `test_return_to_the_first_timeout_class_is_no_packet`.

@@ -11,6 +11,16 @@ Release 0.1.0 delivered 175 to 226.
 `UnrelatedFragmentLimiter`. An allowed datagram's fragment that precedes its first one is then dropped, also in a retransmission.
 Addresses with a session are exempt.
 
-**Fix:** None was tried. Without 1b8c992, a reordered amplification flood stops the fragmented datagrams of all sessions, which is worse.
+**Attempt:** A dropped first fragment leaves its address's rank and refunds unchanged (`experiments/open_fragment_bugs.patch`). That passes the test below,
+and fails `OfAFastAmplificationFloodWithSomeReorderingCannotFillTheReassemblyMemory`. The tester had raised the server's reassembly memory. With the
+default, the same rates and reversed datagrams of 4,400 bytes, 40 s gave:
+
+| | The address's datagrams to an open port | Datagrams of other players' sessions |
+|---|---|---|
+| Now | 284 of 800 | 2,000 of 2,000 |
+| Attempt | 743 | 1,860 |
+
+**Why it is open:** Before their first fragments, the two streams differ in no header. So a filter that buffers no packets must pass both, and the dropped
+stream's fragments then fill the server's memory.
 
 **Test:** `KnownDatagramIssues.ReorderedDatagramsPassBesideDroppedOnesOfTheirAddress` is expected to fail.

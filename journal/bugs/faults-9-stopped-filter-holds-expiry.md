@@ -18,3 +18,8 @@ router or the node returns or is removed.
 
 **Test:** `SilentRouterTest` in `tests/unit/replication/hold_test.cpp`. Its
 `SessionsExpireWhileARouterIsOffAndAFilterIsStopped` is expected to fail.
+
+**Why no safe fix exists for filters:** That test and `FilterThatRestartsWhileCutOffHoldsExpiry` give the running nodes the same input: the filter leaves, and
+neither it nor the router is heard again. One requires expiry and the other forbids it, so no rule of the primary passes both. The second run could only be
+excluded at the filter, by forwarding nothing until a node has answered. That would break the promise that a local bypass needs no tracker and survives a restart.
+Only the operator knows that the router is off, and says so by removing it or the filter.

@@ -9,7 +9,11 @@ history showed one live session with the first start.
 
 **Fix:** For that join, the time before a reply's `since` counts as a gap.
 
-**Cost:** If the second query is truncated, the earlier session is listed too, with the warning that it may lie outside the period.
+If the second query is truncated or refused, it can lack the end of the earlier session. A third query then names exactly the tuples
+whose start or end is unconfirmed (`POST /v1/sessions/history`), so that other sessions cannot displace their records.
 
-**Test:** `HistoryMerge.JoinsTwoStartsOnlyIfTheReplyCoversTheTimeBetweenThem`.
-`test_period_omits_a_session_that_ended_while_a_tracker_was_down` shows the cost: it passes with 10,000 sessions and is expected to fail with 10,001.
+**Cost:** Such a search reads the history three times. A tracker of release 0.1.0 refuses the third query; if a session stays undecided, the
+command warns that it may lie outside the period.
+
+**Tests:** `HistoryMerge.JoinsTwoStartsOnlyIfTheReplyCoversTheTimeBetweenThem`, `test_tuple_query_lists_only_its_tuples` and
+`test_period_omits_a_session_that_ended_while_a_tracker_was_down`.

@@ -8,6 +8,6 @@
 | gaps-4 | `--resume` repaired one node per run | The check reopened only the first step | It reopens and names all of them |
 
 **Cost:** One more field per step in `run/upgrade.json`; a plan without it uses `previous_build`. A new upgrade with another restart command that changes no
-node's build is a plain restart, and succeeds although the builds differ.
+node's build reports the unfinished upgrade while the builds differ ([volumes-3](volumes-3-retry-with-an-edited-restart-command.md)).
 
-**Tests:** `test_restart_without_a_new_build_succeeds_after_an_unfinished_upgrade` and `test_one_resume_repeats_every_node_that_kept_its_build`.
+**Tests:** `test_restart_after_an_unfinished_upgrade_succeeds_only_once_the_builds_are_equal` and `test_one_resume_repeats_every_node_that_kept_its_build`.

@@ -20,7 +20,8 @@ packets. While a router may use that tracker, the horizons stand still and it dr
 ## Sessions expire late
 
 **Symptom:** With an idle timeout of 1 s, a session outlasts P5's bound of twice the timeout plus 2 s. The seed was not recorded, and the seeds
-above have no such case, so the test was built from the description.
+above have no such case, so the test was built from the description. Seed 1311533 shows it: after a restart of the whole site, the recovery
+waits 1.5 s for a voter that has also lost power.
 
 **Cause:** No tick passes until two voters have loaded the table. The recovery then starts a hold of the timeout plus 6 ticks, at 275 ms per
 tick. That leaves about one timeout for the load.
@@ -31,3 +32,5 @@ tick. That leaves about one timeout for the load.
 
 **Why no fix covers every load:** A session may expire only after every member has reported, and only a commit of two voters says so. A load can outlast
 any bound, and nothing is committed during it. A node that expired sessions by its own clock meanwhile could not know of a cut-off filter's packets.
+
+Nor can the loading voter acknowledge ticks early: it cannot yet prove that it has the batches before them, and the manual promises that nothing expires with one tracker.

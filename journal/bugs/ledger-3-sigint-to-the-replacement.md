@@ -7,7 +7,7 @@
 **Cause:** SIGINT started a forced drain. `ReplacementMonitor` treats a forced drain of the last filter as the operator's intent to take
 the site out of the path, and the peers saw the same `is_draining` for both.
 
-**Fix:** SIGINT calls `Replica::start_shutdown`, which sets `Summary::is_drain_unplanned` unless the node is already draining. Neither the
+**Fix:** SIGINT calls `Replica::start_shutdown`, which sets `StopKind::kUnplanned` unless the node is already draining. Neither the
 monitor nor the voters' `drained_filters` count such a drain, so it acts like a crash. Returning after every forced drain was no option:
 `DrainedFilterIsNeededAfterACrashOfTheLastOtherOneButNotAfterItsForcedStop` forbids it.
 

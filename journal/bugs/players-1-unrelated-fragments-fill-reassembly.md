@@ -21,5 +21,17 @@ the refund. `OfANewClientPassInAnyOrderAndUnderAFloodFromTheRetransmissionOn` re
 
 **Still open:** A forged first fragment at an open port is admitted as a new flow, also in 1fad856, and later fragments of its address then get the whole
 budget. That should fill the same memory; only the filter's part was run. `KnownFragmentIssues.ForgedFirstFragmentsCannotFillTheReassemblyMemory` is
-expected to fail. No fix was built. The same limit on first fragments would let about 10 forged packets per second stop all joins that start with a large
-datagram. A fix must hold fragments back until their datagram is complete, and filters buffer no packets.
+expected to fail.
+
+**Attempt:** An admitted first fragment takes a token of the limiter, and a later fragment returns it (`experiments/open_fragment_bugs.patch`). In a unit
+test of 63 s, each forged source sends two first fragments, 1,000 per second in all, and 60 clients make two attempts with fragments in order:
+
+| Limited first fragments | Forged ones that pass | First attempts that pass | Second attempts |
+|---|---|---|---|
+| None, as now | 63,000 | 60 | 60 |
+| An address's first | 32,430 | 1 | 60 |
+| All | 930 | 0 | 30 |
+
+The first variant still fills the memory. With the second, 40 forged packets per second already refuse 75 of the 120 attempts, and a forged later fragment
+would return the token. Both fail `OfManyNewClientsPassBeforeTheirFirstFragment`, which has no flood. A fix must hold fragments back until their datagram is
+complete, and filters buffer no packets.

@@ -1,4 +1,4 @@
-# recoveries-1: a restarted filter of release 0.1.0 counts as a survivor (open)
+# recoveries-1: a restarted filter of release 0.1.0 counts as a survivor
 
 **Found by:** a model tester (recoveries).
 
@@ -10,9 +10,10 @@ If the filter has lost its disk too, it also runs the older rules. The next edit
 A site of only 0.1.0 does the same. With an upgraded filter the site waits, and loses nothing.
 
 **Cause:** The old primary may start a [recovery view](../../docs/protocol.md#views) if most filters are survivors and none names a later view. Release 0.1.0
-does not send `was_current`, so `Summary::is_survivor` uses `was_verified`. The restarted filter becomes verified by loading the old primary's table.
+does not send `was_current`, so `Summary::is_survivor` fell back to `was_verified`. The restarted filter becomes verified by loading the old primary's table.
 
-**Not fixed:** No fix was tried. A voter could count such a filter only if it has heard that process report `is_current`. `seawall upgrade` does the filters
-first, so it leaves a filter of 0.1.0 beside upgraded voters only if it skips one.
+**Fix:** Such a filter counts only if the candidate's log lists its process as that node's last member. Release 0.1.0 requests to join only while it is current.
 
-**Test:** `RestartedReleasedFilterIsNoSurvivor` is expected to fail. It also shows that an upgraded filter does not become `ready`.
+**Cost:** A filter of 0.1.0 that was current but had not joined does not count, so the recovery can wait for the third voter.
+
+**Tests:** `MixedRecoveryTest.RestartedReleasedFilterIsNoSurvivor`, and `ReleasedFilterThatKeptRunningIsASurvivor` for the recovery that must still start.

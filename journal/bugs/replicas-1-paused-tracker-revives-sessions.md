@@ -12,7 +12,7 @@ Mirrored packets and unsent confirmations wait in the same way.
 that has been empty, for at most 1 s. Mirrored packets still count as hits. None of the tester's 150 sessions returns.
 
 [horizons-1](horizons-1-pause-discards-joins-of-every-class.md) limits this to the flows whose own timeout has passed. The hits
-[can still revive a session](horizons-2-waiting-packets-revive-sessions.md).
+revived sessions until the fix of [horizons-2](horizons-2-waiting-packets-revive-sessions.md).
 
 **Cost:** A handshake that only that tracker had gets its session from later packets. Shorter stalls are unchanged. A stall in which the clock stops too is not detected.
 

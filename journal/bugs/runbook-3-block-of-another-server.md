@@ -1,4 +1,4 @@
-# runbook-3: after a tracker's replacement, the history names another server's block (open)
+# runbook-3: after a tracker's replacement, the history names another server's block
 
 **Found by:** a model tester (procedures).
 
@@ -8,6 +8,9 @@ timeout. After one tracker restarted with an empty disk, it also named that bloc
 **Cause:** A tracker that knows no session of the client lists the blocks of every server (`CauseFinder::add_block_rule`). The merge keeps
 each tracker's causes, even if the others know the client's sessions. Release 0.1.0 lists no causes.
 
-**Not fixed.** The command could compare such a cause with the merged sessions.
+**Fix:** The tracker marks such a cause with `assumes_no_session`. If the final answer has sessions, the command removes the cause, unless a
+tracker with sessions lists it too, or none of those could have recorded it.
 
-**Test:** `test_a_replaced_tracker_adds_no_block_of_another_server_to_the_history`, expected to fail.
+**Cost:** One optional field in a tracker's reply.
+
+**Tests:** `test_a_replaced_tracker_adds_no_block_of_another_server_to_the_history` and `RemovesABlockOnlyIfATrackerWithSessionsWouldHaveListedIt`.

@@ -1,4 +1,4 @@
-# runbook-4: a restored rule set has no time or author (open)
+# runbook-4: a restored rule set has no time or author
 
 **Found by:** a model tester (procedures).
 
@@ -9,6 +9,9 @@ rule set also gives a version without a time. The restored rules and sessions we
 **Cause:** `encode_edited_rules` takes the time and author from the change log's last record. A renumbered initial set has only the log's first
 record, which has neither. Release 0.1.0 has no change log.
 
-**Not fixed.** A renumbered set could keep the time of its base.
+**Fix:** A version that no edit made gets the time of its renumbering, and the author `seawall`. The time of its base would precede the
+versions that it replaces, and the session history takes each set's time as the end of the previous one.
 
-**Test:** `test_rules_that_replace_a_lost_set_have_a_time`, expected to fail.
+**Cost:** None.
+
+**Test:** `test_rules_that_replace_a_lost_set_have_a_time`.

@@ -8,7 +8,7 @@ established and expired meanwhile is live again without a packet.
 **Cause:** The voter had submitted that flow too. The primary [refuses such a delayed submission](simulator-1-delayed-submission.md) by the version in the
 preceding poll, but a loading node names no version and was exempt.
 
-**Fix:** The primary answers "submit again" to a non-member without a version, unless that node has answered one of its polls within 100 ms.
+**Fix:** The primary answers "submit again" to a non-member without a version, unless that node has answered one of its polls [within 1 s](survivors-2-slow-loading-voter.md).
 The reply takes the same connection as the submission.
 
 **Cost:** The primary polls only voters. A tracker without a vote that is no member therefore establishes nothing until it has loaded its snapshot.

@@ -14,4 +14,7 @@ version 19 and an old table, although the added voter still runs and has version
 | Wait for a node that only `cluster.toml` lists | An outdated file also lists removed nodes, which could block the recovery after an ordinary power loss. A machine that is restored whole has the old file too. |
 | Admit an unlisted node that names a later version | The recovery can end before that node connects, and a replaced machine could return. |
 
+No rule can cover every case. If the machines return whole, their state and messages equal those after a power loss before the addition, until the added
+voter's first message arrives. That power loss must recover in bounded time, and a network partition can delay the message for longer.
+
 **Test:** `KnownStateLoss.OldDisksAwaitAVoterThatWasAddedLater` is expected to fail.

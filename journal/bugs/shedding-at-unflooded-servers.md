@@ -14,4 +14,5 @@ that passes only sessions; without it, 42 and 43% of the joins were still lost, 
 
 **Cost.** One comparison per selection. A service with over 16,000 misses per second and worker gets a smaller share than lighter ones.
 
-**What remains.** Beyond a backlog of 40 ms, joins at all servers are shed: `KnownOverloadIssues.LastLevelAdmitsAJoinAtAnUnfloodedServer`.
+**Second case.** Beyond a backlog of 40 ms, joins at all servers were shed. That level now [admits quiet addresses](../shedding.md#quiet-addresses-at-the-last-level):
+`LoadShedder.LastLevelAdmitsAJoinAtAnUnfloodedServer`.

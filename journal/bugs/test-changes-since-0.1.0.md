@@ -78,7 +78,7 @@ The restored conditions added no violation in 20,476 seeds. Five of those seeds 
 | | Without rules, not even sessions pass | **Replaced:** [that ignored `block` rules](K1-filter-without-rules.md), and such a filter now stays `down` |
 | `challenge_answer_format_test.cpp` | Deleted with its file format | **Replaced** by `AnswerCountsAtAnotherFilterUntilItExpires` and [a test of a restart](checks-8-challenge-answers-in-a-restart.md). The file of 0.1.0, which holds 4 s of answers, is ignored, as the changelog says. |
 | `summary_cipher_test.cpp` | A datagram without a trailer is rejected | **Replaced:** only builds before 0.1.0 sent one |
-| `catch_up_test.cpp` | A crash loop no longer lets a full table expire | **Replaced:** the promises say that the table can fill, and P5 forbids the early expiry |
+| `catch_up_test.cpp` | A crash loop no longer lets a full table expire | **Restored** with [the backoff](crash-loop-holds-expiry.md), in `rejoin_backoff_test.cpp` |
 | `state_test.cpp` | A hold is one tick shorter | **Replaced** for P5's upper bound. A new test states the lower bound without the constant. |
 | `test_cluster.cpp` | A cluster may take 30 s to start instead of 5 | **Restored** |
 | `confirmer_test.cpp`, `repair_test.cpp`, `inventory_test.cpp`, both `parser_test.cpp`, `requests_test.cpp`, `codec_test.cpp`, `datagram_udp_test.cpp`, `datagram_xdp_test.cpp`, `worker_pool_test.cpp` | Other expected values, inputs or messages after a change of behaviour; a queue's age instead of its occupancy | **Replaced** with equally exact checks |
@@ -202,6 +202,41 @@ The likeliest are two waits of 61c6e39 in `ExtraSessionTest`, which were traced:
 |---|---|---|
 | `FiltersReturnAfterOneTransferAndStayInUse` | The filters return 20 ms after the transfer, and nothing was checked for 200 ms | **Made stricter:** they must return within 200 ms, and stay in use from then on |
 | `FilterThatReachesOnlyACopyGetsAllSessions` | The filter lacks sessions for 30 ms after the copy is complete, and the test allows 250 ms | **Kept,** as the bound of the neighbouring tests. It counts from the complete copy, so it omits the 1.3 s before, in which that filter is cut off from the holder and serves without those sessions. The filter later withdraws for 1.2 s although it has them all. |
+
+## Changes after bee88f8
+
+A model reviewer who had written none of them read each commit that removed or changed a line of a test, up to 95fce4f. No scenario changed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `stop_all_nodes` in `tests/independent` (f957093) | 3 of 7 nodes must exit at once, instead of 4 | **Replaced,** by a looser bound. The fourth exit left no insert quorum, although SIGTERM must wait if it would break the quorum. Three is the most that may exit. Neither form fails if more do; `StopQuorumTest` checks that. |
+| `GrantedDrainsKeepTheInsertQuorum` (f957093) | It requests a stop, as SIGTERM does, instead of a drain | **As strict** for stops. It no longer covers a kill after a granted drain, which is a crash. |
+| `CrashLoopHoldsExpiryOfAFullTableOnlyUntilItEnds` (4930185) | One filter is killed first | **Replaced.** Its old workload fails, because it required the absence of the backoff that release 0.1.0 promises. Every assertion remains, and `RejoinBackoffTest` has both released tests with their limits. |
+| `PacketThatWaitedAtAPausedNodeRevivesNoSession` (b0ca720) | The test itself marks the hit as outdated | **Narrower,** with the same timing and assertion. `InputAgeMonitorTest` covers the mark, but `node_test` passes if both workers ignore it. |
+| `SummaryThatAShortCutLosesIsResent` (f9ba375) | The name moved to a test of the worker | **As strict.** The old body is still an expected failure, as `SummaryThatIsLostWithoutASilenceIsResent`. |
+| `OnlyAChangeOfItsDependenciesOutdatesASessionCheck` (6d8cc2b) | The pushed prefix contains the edited servers | **Replaced,** with the same assertions. The first had required hazards-1. `SessionCheckTest` has the unrelated prefix, but only for a push after an edit. |
+| `test_known_merge_issues.py` (10a0999) | No marks, and a case with reused tuples | **Stricter.** The old case keeps its 40 ports. |
+| `LookupFromANarrowServiceExpectsItsReply` (932ea10) | Three DNS queries instead of the byte 01, which must now make no hint | **Replaced.** That byte is no look-up, and a hint for it would follow any answer to a reflection. |
+| `test_restart_after_an_unfinished_upgrade_succeeds_only_once_the_builds_are_equal` (a38da43) | Exit code 1 instead of 0 while two builds run | **Replaced,** as the manual defines that code. It still requires no blame of the command, and 0 for equal builds. |
+| `RemovesABlockOnlyIfATrackerWithSessionsWouldHaveListedIt` (3611ba5) | The block's server is `all` | **As strict.** No real block has the `server` of a session. |
+| `RangeContainsALastPacketAtACutOffFilter`, `ReturnToTheFirstClassIsNoPacket` | They supply the events that the recorder writes | **As strict** |
+| `PlayerAtAReflectorPortLosesNothingWithoutAFlood`, `ReorderedJoinsUnderAFloodCannotFillTheReassemblyMemory` | Moved, and harder cases took their marks | **As strict,** with their workloads and limits |
+| `OnlyUnexpiredExtraSessionsStayDirty` (de4737b) | A warm start keeps unexpired extra sessions | **Replaced.** The old test required their loss, against P1. It still requires that every other dirty bit and unreplicated entry is dropped. |
+| All others | Marks removed, tests moved, or assertions added | **As strict or stricter** |
+
+These tests pass, and fail with the named part of their fix disabled:
+
+| Commit | Disabled | Failing tests |
+|---|---|---|
+| f9ba375 | The resend; the detection of a silence | `SummaryThatAShortCutLosesIsResent`; `TrackerIsBrieflySilentAfterOneLostPoll` |
+| 94cc4ff | The move of the bound; its condition | `PausedTrackerDoesNotDelayTheLastPacket`; `KeepsTheBoundOfAPacketAfterTheStart` |
+| 9e7b6c6 | The probe; the wait for it | The first two of `EditOrder`; the third |
+| 196ff4c | `include_absences` | `RangeContainsALastPacketAtACutOffFilter`, `ExtendsOnlyTheRangesThatContainTheReturnOfALostNode` |
+| a3b465b | The excess burst; the single renewal | Both `…PassOnceAFloodHasEnded`; `StreamWithAConstantIdentificationResumesAfterADroppedFragment` |
+| 10a0999 | All | The four cases of `test_known_merge_issues.py`, in 3 of 3 runs |
+
+Two parts are not covered. `node_test` passes if `WorkerPool` omits `silent_trackers`. No test of `replication_test` needs `withdraw_edit`, although without it
+the first test of `EditOrder` fails for stalls of 25,008 to 25,099 ms.
 
 ## Checks that are still weaker
 

@@ -1,4 +1,4 @@
-# transfers-2: the history dates a last packet at the return of its cut-off filter (open)
+# transfers-2: the history dates a last packet at the return of its cut-off filter
 
 **Found by:** a model tester (transfers), in the [record check](../record-check-f0971ee.md).
 
@@ -8,6 +8,10 @@ For 13 and 14 sessions in two runs, `LAST PACKET BETWEEN` starts 15 to 19 s afte
 **Cause:** The filter reports its dirty entries when it returns, and the primary stamps each refresh with the current tick. `HistoryQuery` derives the range from
 that stamp, and assumes that a hit is reported within a tick. That holds only for members.
 
-**Not fixed:** No fix has been tried. A range that begins at a lost node's return could be extended to before that loss.
+**Fix:** The query pairs each node's `member_lost` or `member_left` event with its next `member_joined`. A range that contains such a return
+begins before that absence. The history's format is unchanged.
 
-**Test:** `KnownHistoryIssues.RangeContainsALastPacketAtACutOffFilter` is expected to fail. Without the cut, the range starts before the packet.
+**Cost:** Those ranges are wider, also for sessions that the node never saw.
+
+**Tests:** `KnownHistoryIssues.RangeContainsALastPacketAtACutOffFilter`, which now passes the tracker's events to the query as the recorder does,
+and `HistoryTest.ExtendsOnlyTheRangesThatContainTheReturnOfALostNode`.

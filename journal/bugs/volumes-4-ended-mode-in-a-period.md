@@ -11,8 +11,7 @@ mode, so the merge kept it beside the complete record from the second query.
 **Fix:** The merge ignores a period that a later reply of the same tracker contains. It keeps the rest of the first reply, because a reply explains only its
 latest 100 sessions, and those of the second query can lie outside the period.
 
-**Cost:** None. The partial period remains if the second query fails at that tracker, which gives a warning, or if none of the client's latest 100 sessions had
-the cause.
+**Cost:** The field `earlier_causes` in a tracker's reply.
 
 **Tests:** `test_mode_that_ended_while_a_tracker_was_down_does_not_apply_after_a_later_edit` and
 `HistoryMerge.IgnoresAPartialPeriodOnlyIfALaterReplyOfItsTrackerContainsIt`.
@@ -21,5 +20,5 @@ the cause.
 rounded down, so its modes seemed to apply before the first recorded list of overrides. The list's time is now rounded down
 too, which `HistoryCausesTest.ListsAModeSetInTheFirstSecondOnce` shows.
 
-**Still open:** With 100 later sessions, `test_period_omits_an_ended_mode_of_the_oldest_session[101]` is expected to fail; `[100]` passes. Not tried: a further
-query for the server of each disputed cause, which would not cover 100 later sessions at that server.
+**Third case:** After 100 later sessions, the second query explained no session that had the mode, so its end was missing. The first reply now also has
+the causes of its own sessions that ended before the period. `test_period_omits_an_ended_mode_of_the_oldest_session[101]` shows it.

@@ -1,4 +1,4 @@
-# windows-1: a backup leaves the target of a linked `backup` unchanged (open)
+# windows-1: a backup leaves the target of a linked `backup` unchanged
 
 **Found by:** a model tester (windows).
 
@@ -8,6 +8,7 @@ If the commands run on the volume itself, the restore has that server.
 
 **Cause:** `mv -T --backup=numbered` renames the link, not its target. The command dates from a271927. Release 0.1.0 documents no backup.
 
-**Not fixed:** No fix has been tried. The commands could resolve `backup` with `realpath`, and create the partial directory beside the result.
+**Fix:** The commands resolve `backup` with `realpath`, and create the partial directory beside the result. They fail at a link without a target,
+which would otherwise put the secrets below the mount point of an unmounted volume.
 
-**Test:** `test_a_backup_updates_the_target_of_a_symbolic_link` is expected to fail.
+**Test:** `test_a_backup_updates_the_target_of_a_symbolic_link` and `test_a_backup_fails_if_the_target_of_its_symbolic_link_is_missing`.

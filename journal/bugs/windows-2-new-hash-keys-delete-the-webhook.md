@@ -1,4 +1,4 @@
-# windows-2: replacing the hash keys deletes the backup's webhook URL (open)
+# windows-2: replacing the hash keys deletes the backup's webhook URL
 
 **Found by:** a model tester (windows).
 
@@ -8,6 +8,6 @@ Voters that get their `secrets` only from that backup have no URL for attack not
 **Cause:** The commands remove all of `backup/secrets`, and `seawall init` writes no `webhook.url`. They date from a271927. Release 0.1.0 documents no backup.
 A URL that is only on the voters' machines, where `docs/attacks.md` puts it, is in no backup at all.
 
-**Not fixed:** No fix has been tried. The commands could copy the new files over the old ones.
+**Fix:** The commands copy the new files over the old ones.
 
-**Test:** `test_new_hash_keys_keep_the_webhook_url_in_the_backup` is expected to fail.
+**Test:** `test_new_hash_keys_keep_the_webhook_url_in_the_backup`.

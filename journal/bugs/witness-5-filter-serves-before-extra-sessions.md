@@ -1,4 +1,4 @@
-# witness-5: a restarted filter came into use before it had fetched the extra sessions
+# witness-5: a restarted filter came into use before it had fetched the extra sessions (open for diverged filters)
 
 **Found by:** a model tester (witness), in the fix of [rejoin-6](rejoin-6-extra-sessions-stay-local.md).
 
@@ -24,7 +24,7 @@ filters; more than 5 were not measured.
 
 **Cause:** The holder fetches from that filter in turn, so nothing told which of the two should withdraw.
 
-**Fix:** A reload that keeps sessions names them with a random id, and a complete transfer passes the holder's ids on. A filter withdraws after 100 ms for a
+**Fix:** A reload that keeps sessions names them with an id, and a complete transfer passes the holder's ids on. A filter withdraws after 100 ms for a
 replacement with a strict superset of its ids and no older sessions or rules, so two never withdraw for each other. It returns after that one transfer, or when
 the holder fails. A transfer is repeated if its holder has gained a set.
 
@@ -32,6 +32,18 @@ the holder fails. A transfer is repeated if its holder has gained a set.
 
 **Test:** `ReloadTest.FilterInUseFetchesExtraSessionsOrWithdrawsWithin250Milliseconds`, the tests after it, and `ExtraSessionTest`.
 
-**Still open:** Two filters that each reloaded with extra sessions, and came into use apart, have unrelated ids. Both stay in use while they fetch.
-Ordering them by their old versions is unsound, because they may be from two branches.
-`ReloadTest.FilterWithItsOwnExtraSessionsFetchesOthersOrWithdrawsWithin250Milliseconds` is expected to fail.
+## Two filters with extra sessions of their own
+
+**Symptom:** Two filters restarted with extra sessions, came into use apart, and then reached each other. Both stayed in use, and the older one dropped the
+newer sessions for 1.5 s at `max_sessions` = 8 million.
+
+**Cause:** Their ids were random, so neither had a superset.
+
+**Fix:** The id of a restored table encodes its version. A filter adds every peer's id that is in the ancestry of its own restored table, so the older filter
+withdraws for it. Comparing the versions alone would be unsound, because they may be from two branches. On real nodes the loss then ended after 0.2 s.
+No message has changed.
+
+**Test:** `ReloadTest.FilterWithItsOwnExtraSessionsFetchesOthersOrWithdrawsWithin250Milliseconds` and `FiltersThatRestoredTheSameVersionStayInUse`.
+
+**Still open:** Filters that have diverged, or that restored tables of two branches, have unrelated ids. Each may hold sessions that the other lacks, and a
+withdrawal would drop every packet of those. Both stay in use while they fetch. `ReloadTest.DivergedFiltersExchangeExtraSessionsWithin250Milliseconds` is expected to fail.
