@@ -16,7 +16,7 @@ and in none of 24 without the disconnections.
 
 **Cost:** After a failover with a voter and half of the filters down, invalid, redundant and repeated edits get 503 after 25 s too.
 
-**Still open:** Two batches with equal content and version have equal ids. The [check of cb35fd6](../record-check-cb35fd6.md) saw the symptom after a partition,
-and did not determine whether that view was unwitnessed. [batches-1](batches-1-former-primary-keeps-its-change-log.md) is another trigger.
+**Other triggers:** The [check of cb35fd6](../record-check-cb35fd6.md) saw the symptom after a partition,
+and did not determine whether that view was unwitnessed. [batches-1](batches-1-former-primary-keeps-its-change-log.md) explains and fixes that case.
 
-**Test:** `EditOrder.PrimaryOfAnUnwitnessedViewDiscardsNoBatch`. `BatchesWithDifferentChangeLogsHaveDifferentIds` shows the equal ids, and is expected to fail.
+**Test:** `EditOrder.PrimaryOfAnUnwitnessedViewDiscardsNoBatch`.

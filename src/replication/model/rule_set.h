@@ -19,7 +19,7 @@ namespace seawall::replication {
 using SharedBytes = std::shared_ptr<const Bytes>;
 
 /// Names one rule set. Version 0 means "none". `view`, in which the set was accepted, decides between two contents
-/// of one number, of which at most one was activated.
+/// or change logs of one number, of which at most one was activated.
 struct RuleSetId {
   uint64_t version = 0;
   View view;
@@ -44,7 +44,7 @@ struct RuleSet {
   std::string author;
   int64_t push_time = 0;  ///< Seconds since 1970 by the pusher's clock; for display only.
   SharedBytes content;
-  SharedBytes change_log;  ///< May be null. It is not covered by `id`, and nodes of wire version 1 drop it.
+  SharedBytes change_log;  ///< May be null. The hash in `id` omits it, and nodes of wire version 1 drop it.
 
   /// Returns whether this is the rule file that a voter read at a cluster's first start.
   [[nodiscard]] bool is_initial() const { return author == kInitialRulesAuthor; }

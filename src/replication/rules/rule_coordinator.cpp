@@ -43,7 +43,7 @@ RuleCoordinator::RuleCoordinator(Core& core, RuleLibrary& library, const RuleSet
 
 bool RuleCoordinator::is_on_reachable_disk(const RuleSetId& id) const {
   return std::ranges::any_of(peers_.get_roster().nodes, [&](const RosterEntry& node) {
-    return peers_.is_reachable(node.id) && peers_.get_peer(node.id).summary.disk_rules.has_same_content(id);
+    return peers_.is_reachable(node.id) && peers_.get_peer(node.id).summary.disk_rules == id;
   });
 }
 
@@ -98,7 +98,8 @@ const RuleSetId& RuleCoordinator::get_required_rules() const {
 
 std::optional<RuleSetId> RuleCoordinator::find_fallback() {
   const RuleSetId& active = get_required_rules();
-  if (active.version == 0 || library_.require(active).rule_set.content || view_.find_missing_nodes().any()) {
+  if (active.version == 0 || library_.require(active).rule_set.content || is_on_reachable_disk(active) ||
+      view_.find_missing_nodes().any()) {
     active_held_time_ = clock_.get_now();
   }
   if (active_held_time_ == clock_.get_now()) return std::nullopt;
@@ -108,9 +109,17 @@ std::optional<RuleSetId> RuleCoordinator::find_fallback() {
   for (const RosterEntry& node : peers_.get_roster().nodes) {
     const Summary& summary = peers_.get_peer(node.id).summary;
     if (peers_.is_reachable(node.id)) highest_held = std::max(highest_held, summary.disk_rules);
-    if (summary.get_held_rule_version() >= active.version) active_held_time_ = clock_.get_now();
+    const bool has_other_view_copy = peers_.is_reachable(node.id) && summary.disk_rules.has_same_content(active);
+    if (summary.get_held_rule_version() >= active.version && !has_other_view_copy) active_held_time_ = clock_.get_now();
   }
   if (clock_.is_recent(active_held_time_, kFallbackWait)) return std::nullopt;
+  if (active.has_same_content(highest_held)) {
+    // Only the change log is lost, so the copy of another view takes the id of the lost set.
+    RuleSet copy = library_.fetch_content(highest_held).rule_set;
+    copy.id = active;
+    if (copy.content) library_.offer(copy);
+    return std::nullopt;
+  }
   if (highest_held.version != 0) return highest_held;
   return initial && initial_id.version < active.version ? std::optional(initial_id) : std::nullopt;
 }
@@ -119,10 +128,11 @@ RuleSetId RuleCoordinator::offer_initial_rules() {
   if (!initial_rules_) {
     initial_rules_ = options_.initial_rules.value();
     initial_rules_->id = make_rule_set_id(initial_rules_->id.version, *initial_rules_->content);
-    initial_rules_->id.view = view_.get_fence();
   }
   library_.offer(*initial_rules_);
-  return initial_rules_->id;
+  RuleSetId id = initial_rules_->id;
+  id.view = view_.get_fence();
+  return id;
 }
 
 std::optional<std::string> RuleCoordinator::describe_remaining_rules() {

@@ -63,7 +63,7 @@ void RuleEditQueue::finish_batch(std::vector<Record>& records) {
       rule_set->id.view = view_.get_fence();
       decided_rules_ = rule_set->id;
       version = decided_rules_.version;
-      library_.offer(*rule_set);
+      library_.replace_offer(*rule_set);
       records.emplace_back(record::StoreRules{decided_rules_});
     }
     for (size_t index = 0; index < outcome.results.size(); ++index) {

@@ -66,6 +66,11 @@ void RuleLibrary::offer(const RuleSet& rule_set) {
   if (!slot.entry.rule_set.content) slot.entry.rule_set = rule_set;
 }
 
+void RuleLibrary::replace_offer(const RuleSet& rule_set) {
+  slots_[rule_set.id].entry.rule_set = rule_set;
+  offer(rule_set);
+}
+
 bool RuleLibrary::is_edit_offered(RuleSetId id) const {
   id.view = {};
   const auto position = slots_.find(id);
@@ -89,10 +94,14 @@ bool RuleLibrary::probe_edit(const RuleSetId& probe_id, NodeId source) {
 }
 
 const RuleSet* RuleLibrary::find_content(const RuleSetId& id) const {
+  const RuleSet* substitute = nullptr;
   for (const auto& [held_id, slot] : slots_) {
-    if (slot.entry.rule_set.content && held_id.has_same_content(id)) return &slot.entry.rule_set;
+    const RuleSet& held = slot.entry.rule_set;
+    if (!held.content || !held_id.has_same_content(id)) continue;
+    if (held_id == id) return &held;
+    if (held_id.view == View{}) substitute = &held;
   }
-  return nullptr;
+  return substitute;
 }
 
 std::optional<NodeId> RuleLibrary::choose_source(const RuleSetId& id, unsigned attempt_count) const {

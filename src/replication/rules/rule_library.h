@@ -27,6 +27,8 @@ class RuleLibrary {
   const Entry& fetch_content(const RuleSetId& id, std::optional<NodeId> holder = std::nullopt);
   /// Keeps `rule_set` available to this node and others, on the same terms, without loading it.
   void offer(const RuleSet& rule_set);
+  /// The same, but it also replaces the author and the change log of an unaccepted push that has the same id.
+  void replace_offer(const RuleSet& rule_set);
   /// Ends the offer of an edit, so that no later probe confirms it.
   void withdraw_edit(const RuleSetId& edit_id) { slots_.erase(edit_id); }
   /// Returns `edit_id` with a nonce in `view`, which the reply to a probe repeats.
@@ -60,7 +62,8 @@ class RuleLibrary {
     [[nodiscard]] bool is_loading() const { return is_load_requested && !entry.limits && !entry.load_error; }
   };
 
-  /// The same content may be held under the ids of several views.
+  /// Returns the set `id`, or else an equal push or initial set that has no view yet. Equal content of another view
+  /// does not count, because other requests may have made it, and its change log would name those.
   [[nodiscard]] const RuleSet* find_content(const RuleSetId& id) const;
   [[nodiscard]] std::optional<NodeId> choose_source(const RuleSetId& id, unsigned attempt_count) const;
   [[nodiscard]] bool is_edit_offered(RuleSetId id) const;

@@ -47,7 +47,6 @@ TEST(EditOrder, DelayedCopiesOfTheRequestReviveNoTimedOutEdit) {
   EXPECT_EQ(cluster.get_node(4).running_rules.content->back(), 2);
 }
 
-// A later batch with equal content would get the change log of a discarded one, because their ids are equal.
 TEST(EditOrder, PrimaryOfAnUnwitnessedViewDiscardsNoBatch) {
   TestCluster cluster(3, 2);
   cluster.start_all();

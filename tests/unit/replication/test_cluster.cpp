@@ -86,6 +86,10 @@ void TestNode::store_rules(const RuleSet& rule_set) {
 
 void TestNode::edit_rules(const RuleEditBatch& batch) {
   ++edit_batch_count;
+  if (cluster_.batch_editor) {
+    inputs_.emplace_back([this, outcome = cluster_.batch_editor(batch)](Instant) { replica.on_rules_edited(outcome); });
+    return;
+  }
   const auto content = std::make_shared<Bytes>(*batch.base.content);
   uint64_t version = std::max(batch.base.id.version, batch.version_min);
   for (const SharedBytes& edit : batch.edits) {

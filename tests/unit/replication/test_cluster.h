@@ -123,6 +123,8 @@ class TestCluster {
   /// The options of the next node to start. A rule set is valid unless its content is empty.
   ReplicaOptions options;
   SessionLimits limits;
+  /// If set, it replaces the one-byte edits of TestNode::edit_rules.
+  std::function<RuleEditOutcome(const RuleEditBatch&)> batch_editor;
   std::map<NodeId, std::unique_ptr<TestNode>> nodes;
   std::map<RequestId, RequestResult> results;
   Instant now{1h};
