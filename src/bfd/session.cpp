@@ -27,7 +27,9 @@ void Session::receive_packet(const ControlPacket& packet, Instant now) {
   remote_ = packet;
   stale_peer_deadline_ = Instant::min();
   remote_min_rx_interval_ = packet.required_min_rx_interval;
-  detection_deadline_ = now + packet.detect_multiplier * std::max(timing_.interval, packet.desired_min_tx_interval);
+  last_receive_time_ = now;
+  detection_time_ = packet.detect_multiplier * std::max(timing_.interval, packet.desired_min_tx_interval);
+  detection_deadline_ = now + detection_time_;
   if (packet.final) is_polling_ = false;
   if (packet.poll) is_final_due_ = true;
   // Only a packet sent after the peer received our Down proves the withdrawal. A Final is such a packet, and so is one
@@ -36,6 +38,12 @@ void Session::receive_packet(const ControlPacket& packet, Instant now) {
       packet.final || packet.state == State::kInit || packet.diagnostic == Diagnostic::kNeighborSignaledDown;
   if (state_ == State::kDown && !is_change_due_ && packet.state != State::kUp && answers_down) peer_up_deadline_ = now;
   if (is_enabled_) follow_remote_state();
+}
+
+void Session::exclude_stall(Instant begin, Instant end) {
+  const Duration deferral_max = std::min(end - std::max(begin, last_receive_time_), detection_time_);
+  const Instant deadline = std::min(end + timing_.interval, last_receive_time_ + detection_time_ + deferral_max);
+  detection_deadline_ = std::max(detection_deadline_, deadline);
 }
 
 std::optional<ControlPacket> Session::take_due_packet(Instant now) {

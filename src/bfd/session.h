@@ -31,6 +31,11 @@ class Session {
 
   void receive_packet(const ControlPacket& packet, Instant now);
 
+  /// Reports that this side did not run from `begin` to `end`. The stall may also have stopped the peer or the kernel's
+  /// receive path, so the detection timeout is deferred until one interval after `end`. The total deferral exceeds
+  /// neither the longest stall since the last packet nor the detection time.
+  void exclude_stall(Instant begin, Instant end);
+
   /// Applies the detection timeout and returns the next packet that is due. Call until it returns no value.
   std::optional<ControlPacket> take_due_packet(Instant now);
 
@@ -67,6 +72,8 @@ class Session {
 
   /// The last packet received, until `detection_deadline_`.
   std::optional<ControlPacket> remote_;
+  Instant last_receive_time_{};
+  Duration detection_time_{};
   Instant detection_deadline_{};
   std::chrono::microseconds remote_min_rx_interval_{1};
 

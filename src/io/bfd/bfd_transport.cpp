@@ -79,6 +79,7 @@ class EndpointSessions {
     const Instant poll_time = now + kHealthCheckInterval;
     Instant deadline = is_healthy && endpoint_.get_health_deadline ? endpoint_.get_health_deadline() : poll_time;
     for (auto& [address, peer] : peers_) {
+      if (due_time_ < now) peer.session.exclude_stall(due_time_, now);
       const bool is_peer_held = is_held(peer);
       peer.session.set_enabled(is_healthy && !is_peer_held, now);
       while (const auto packet = peer.session.take_due_packet(now)) peer.sender.send_packet(*packet);
@@ -88,6 +89,7 @@ class EndpointSessions {
       if (is_peer_held) deadline = std::min(deadline, poll_time);
     }
     publish_state(now);
+    due_time_ = std::max(deadline, now);
     return deadline;
   }
 
@@ -145,6 +147,7 @@ class EndpointSessions {
   BfdEndpoint endpoint_;
   BfdReceiver receiver_;
   std::map<Endpoint, Peer> peers_;
+  Instant due_time_ = Instant::max();  ///< When the next call of send_packets is due.
   std::atomic<uint64_t> up_peers_ = 0;
   std::atomic<Duration> detection_time_{};
   std::atomic<bool> may_have_stale_peer_ = true;

@@ -94,6 +94,31 @@ TEST_F(BfdSessionTest, RouterDetectsSilenceAfterThreeIntervals) {
   EXPECT_EQ(router.get_state(), State::kDown);
 }
 
+TEST_F(BfdSessionTest, StallDefersTheDetectionTimeoutWithinItsBounds) {
+  struct Case {
+    Duration stall_begin;  ///< All three are relative to the last packet.
+    Duration stall_end;
+    Duration expected_timeout;
+  };
+  for (const Case& entry : {Case{10ms, 70ms, 90ms}, Case{10ms, 110ms, 120ms}, Case{55ms, 58ms, 63ms},
+                            Case{0ms, 35ms, 60ms}, Case{-50ms, 0ms, 60ms}}) {
+    Session session = router;
+    const Instant last_packet_time = node_packets.back().first;
+    session.exclude_stall(last_packet_time + entry.stall_begin, last_packet_time + entry.stall_end);
+    session.take_due_packet(last_packet_time + entry.expected_timeout - 1ms);
+    EXPECT_EQ(session.get_state(), State::kUp);
+    session.take_due_packet(last_packet_time + entry.expected_timeout);
+    EXPECT_EQ(session.get_state(), State::kDown);
+  }
+}
+
+TEST_F(BfdSessionTest, DeferralsOfRepeatedStallsDoNotAccumulate) {
+  const Instant last_packet_time = node_packets.back().first;
+  for (now = last_packet_time; now < last_packet_time + 70ms; now += 10ms) router.exclude_stall(now, now + 10ms);
+  router.take_due_packet(now);
+  EXPECT_EQ(router.get_state(), State::kDown);
+}
+
 TEST_F(BfdSessionTest, WithdrawalIsImmediateAndConfirmed) {
   is_router_final_only = true;
   node.set_enabled(false, now);

@@ -166,6 +166,33 @@ TEST(BfdTransport, SleepsUntilTheHealthDeadlineAndThenWithdraws) {
   EXPECT_LT(healthy_query_count, 20);
 }
 
+TEST(BfdTransport, StallOfItsThreadDoesNotCountTowardTheDetectionTime) {
+  constexpr bfd::Timing kShortTiming{.interval = 400ms, .detect_multiplier = 3};
+  std::atomic<bool> is_up = false;
+  std::promise<bool> is_up_after_stall;
+  const auto stall_once = [&, query_count = 0]() mutable {
+    if (is_up || query_count != 0) ++query_count;
+    if (query_count == 1) std::this_thread::sleep_for(kShortTiming.detect_multiplier * kShortTiming.interval);
+    if (query_count == 3) is_up_after_stall.set_value(is_up);
+    return true;
+  };
+  const BfdReceiver router(make_address(2));
+  const BfdTransport node(
+      {{make_address(1), {make_address(2)}, stall_once, [&](size_t /*index*/, bool value) { is_up = value; }}},
+      kShortTiming);
+  const auto first_packet = wait_for_datagram(router).value_or(BfdReceiver::Datagram{}).packet;
+  BfdSender(router, make_address(1))
+      .send_packet({.state = bfd::State::kInit,
+                    .detect_multiplier = kShortTiming.detect_multiplier,
+                    .my_discriminator = 7,
+                    .your_discriminator = first_packet.value_or(bfd::ControlPacket{}).my_discriminator,
+                    .desired_min_tx_interval = kShortTiming.interval});
+  auto result = is_up_after_stall.get_future();
+  ASSERT_EQ(result.wait_for(10s), std::future_status::ready);
+  EXPECT_TRUE(result.get());
+  EXPECT_TRUE(wait_until([&] { return !is_up; })) << "the peer stays silent";
+}
+
 TEST(BfdSocket, UsesTheSourcePortsAndTtlOfRfc5881) {
   const bfd::ControlPacket packet{.detect_multiplier = 3, .my_discriminator = 1};
   const BfdReceiver receiver(make_address(1));
