@@ -1,4 +1,4 @@
-# backoff-1: a voter in its rejoin backoff cannot replace another (open)
+# backoff-1: a voter in its rejoin backoff cannot replace another
 
 **Found by:** a model tester (backoff).
 
@@ -9,7 +9,11 @@ The two running voters established no session, even after the backoff's 5 s, in 
 **Cause:** The waiting voter is no member, so it stays excluded. Only a recovery readmits it, and that needs most filters.
 `RejoinBackoff::is_node_needed` ends the wait in time only if the filters fail first.
 
-**Not fixed:** No fix has been built. A voter that never waits would break the promise of the backoff, and its crash loop would again keep a full table from expiring.
-That takes one faulty node, and this bug three, so the backoff stays. The status asks for the failed nodes or for `seawall cluster recover`.
+**Fix:** Two intact voters now readmit the excluded one with at least half of the filters, which is also what inserts need. Those filters only have to tell the
+third voter of the view. Its own recovery needs most filters, and so includes one of them. Two readmissions share an intact voter, and need no common filter.
+This also ends the same wait for a voter that was lost in a network partition.
 
-**Test:** `WaitingVoterReplacesAVoterThatFailsWithAFilter` is expected to fail.
+**Cost:** None is known. The backoff is unchanged.
+
+**Tests:** `Readmission.WaitingVoterReplacesAVoterThatFailsWithAFilter`. `OneOfTwoFiltersKeepsTheThirdVoterFromLeadingARecovery` and
+`Quorums.ReadmissionSharesAFilterWithEveryPartialRecoveryAndTwoNodesWithEveryActivation` check the safety of the smaller quorum.

@@ -49,7 +49,7 @@ bool RejoinBackoff::is_node_needed(const SiteHealth& site) const {
     return peers_.is_reachable(node) && peers_.get_peer(node).summary.health == Health::kReady;
   });
   ready.filter_count = site.ready_filter_count;
-  // An excluded voter replaces a failed one only through a recovery, which needs most filters.
+  // An excluded voter replaces a failed one only through a recovery, which may need most filters.
   return 2 * ready.voter_count < peers_.get_voters().size() ||
          (view_.is_excluded() && !peers_.get_quorums().is_partial_recovery_quorum(ready));
 }

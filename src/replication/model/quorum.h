@@ -23,7 +23,7 @@ class Quorums {
   /// them may be the restarted voter.
   [[nodiscard]] constexpr bool is_insert_quorum(NodeCounts nodes) const {
     if (has_all_voters(nodes)) return nodes.filter_count > 0;
-    return is_voter_quorum(nodes) && 2 * nodes.filter_count >= roster_.filter_count;
+    return is_readmission_quorum(nodes);
   }
 
   /// Must have a rule set on disk before it is activated. It shares two nodes with every recovery quorum, so one of
@@ -48,9 +48,15 @@ class Quorums {
   }
 
   /// Lets a voter that holds every commit of its own view start a recovery view without the third voter. Only surviving
-  /// filters count, unless two voters are intact. Any two intersect in a filter, which remembers the earlier fence.
+  /// filters count. Any two intersect in a filter, which remembers the earlier fence.
   [[nodiscard]] constexpr bool is_partial_recovery_quorum(NodeCounts nodes) const {
     return is_voter_quorum(nodes) && has_filter_majority(nodes);
+  }
+
+  /// Lets two intact voters readmit the one that is excluded. It shares a filter with every partial recovery quorum, so
+  /// the third voter hears of its fence. Two of these intersect in an intact voter.
+  [[nodiscard]] constexpr bool is_readmission_quorum(NodeCounts nodes) const {
+    return is_voter_quorum(nodes) && 2 * nodes.filter_count >= roster_.filter_count;
   }
 
   [[nodiscard]] constexpr bool has_all_voters(NodeCounts nodes) const {

@@ -125,7 +125,7 @@ bool ViewChangeInitiator::is_proved_complete() const {
   if (quorums.has_all_voters(answering) && quorums.intersects_every_commit(intact)) return true;
   // Two intact voters need a recovery view if one is excluded. They know every earlier view, so the filters need only
   // remember this one, which a restarted filter does too.
-  if (Quorums::is_voter_quorum(intact)) return quorums.is_partial_recovery_quorum(answering);
+  if (Quorums::is_voter_quorum(intact)) return quorums.is_readmission_quorum(answering);
   return view_.holds_every_commit() &&
          quorums.is_partial_recovery_quorum({answering.voter_count, surviving.filter_count});
 }

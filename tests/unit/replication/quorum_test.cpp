@@ -71,6 +71,11 @@ TEST(Quorums, PartialRecoveriesShareAFilter) {
             1);
 }
 
+TEST(Quorums, ReadmissionSharesAFilterWithEveryPartialRecoveryAndTwoNodesWithEveryActivation) {
+  EXPECT_EQ(find_overlap_min(&Quorums::is_readmission_quorum, &Quorums::is_partial_recovery_quorum, count_filters), 1);
+  EXPECT_EQ(find_overlap_min(&Quorums::is_readmission_quorum, &Quorums::is_activation_quorum, count_nodes), 2);
+}
+
 TEST(Quorums, RecoveryHearsTwoNodesOfEveryViewThatInserted) {
   EXPECT_EQ(find_overlap_min(is_recovery_quorum, &Quorums::is_insert_quorum, count_nodes), 2);
 }
