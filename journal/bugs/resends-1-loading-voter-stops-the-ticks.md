@@ -1,4 +1,4 @@
-# resends-1: a loading third voter stops the ticks after a recovery (open)
+# resends-1: a loading third voter stops the ticks after a recovery
 
 **Found by:** the simulator, in seed 7421057. It fails on bee88f8 too.
 
@@ -8,6 +8,11 @@
 progress, so none passes until that voter is verified, here after 0.65 s, or lost, after 3 s. A filter is still lost then, and no other was ready throughout
 the first tick, so that tick restarts the hold. Unlike in [joins-3](joins-3-clock-stop-and-slow-recovery.md), the two other voters have the table.
 
-**Not fixed:** No fix has been tried. That membership keeps the voter from being excluded from the view's commits, so a change would touch the safety of recoveries.
+**Fix:** The voter stays a member, so recoveries are unchanged, but `TickClock` treats it as lost while it keeps answering that it is not verified. No tick waits for it,
+the recovery's hold covers its earlier hits, and the hold restarts while a router may use it. After the first tick, a silence or a verification ends this for the view.
 
-**Test:** `KnownClockIssues.LoadingThirdVoterDoesNotStopTheTicksAfterARecovery` is expected to fail.
+**First attempt:** Exempting only a process that had never been verified passed the unit test, but not the seed, whose voter reloads after a network partition.
+
+**Cost:** A voter that loads for over 3 s after a recovery is no longer reported as lost.
+
+**Tests:** `LoadingMember` and `Campaign.ReloadingVoterDelaysNoExpiryAfterARecovery`.

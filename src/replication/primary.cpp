@@ -12,7 +12,7 @@ Primary::Primary(Core& core, RuleLibrary& library, const ViewPlan& plan)
       local_(core.local),
       outbox_(core.outbox),
       sequencer_(core),
-      tick_clock_(core),
+      tick_clock_(core, plan.joins),
       rules_(core, library, plan.highest_rules),
       requests_(core, rules_),
       confirmation_time_(core.clock.get_now()) {

@@ -5,27 +5,32 @@
 
 namespace seawall::replication {
 
-TickClock::TickClock(Core& core)
+TickClock::TickClock(Core& core, std::span<const record::Join> recovery_joins)
     : environment_(core.environment),
       clock_(core.clock),
       store_(core.store),
       peers_(core.peers),
       view_(core.view),
-      local_(core.local) {}
+      local_(core.local) {
+  for (const record::Join& join : recovery_joins) recovery_members_.set(join.node);
+}
 
 void TickClock::decide(std::vector<Record>& records) {
   const ReplicatedState& state = store_.get_state();
   // Members cannot report while the log stands still, and that is not their failure.
-  if (clock_.has_elapsed(std::exchange(decision_time_, clock_.get_now()), kCurrentLease))
+  if (clock_.has_elapsed(std::exchange(decision_time_, clock_.get_now()), kCurrentLease)) {
     timeout_base_ = clock_.get_now();
+    if (has_appended_tick_) recovery_members_.reset();
+  }
 
   const size_t record_count = records.size();
   bool has_member = false;
   bool is_complete = true;
   for (const RosterEntry& node : state.roster.nodes) {
     update_member(node.id, records);
+    if (has_appended_tick_ && !is_loading_member(node.id)) recovery_members_.reset(node.id);
     if (state.awaited_nodes.test(node.id)) update_awaited_node(node.id, records);
-    if (state.members.at(node.id).incarnation == 0) continue;
+    if (state.members.at(node.id).incarnation == 0 || is_loading_member(node.id)) continue;
     has_member = true;
     is_complete &= has_progress(node.id);
   }
@@ -33,6 +38,7 @@ void TickClock::decide(std::vector<Record>& records) {
   update_capacity(records);
   const bool restarts_hold = must_restart_hold();
   records.emplace_back(record::AdvanceTick{choose_next_clock(restarts_hold), restarts_hold});
+  has_appended_tick_ = true;
   timeout_base_ = clock_.get_now();
 }
 
@@ -66,6 +72,12 @@ bool TickClock::has_progress(NodeId node) const {
   // A tick number means the same only on the same branch of the log.
   return peer.summary.incarnation == state.members.at(node).incarnation && peer.report.progress == state.clock.tick &&
          store_.has_stored(peer.summary.applied);
+}
+
+bool TickClock::is_loading_member(NodeId node) const {
+  const Summary& summary = peers_.get_peer(node).summary;
+  return recovery_members_.test(node) && summary.incarnation == store_.get_state().members.at(node).incarnation &&
+         !summary.is_verified && peers_.is_answering(node);
 }
 
 /// The ticks stand still during this wait, and a hold follows it. Both must fit into the bound on a session's expiry.
@@ -161,9 +173,10 @@ bool TickClock::must_restart_hold() const {
           kCurrentLease + peer.summary.routing.value_or(Routing{}).detection_time + kRouterReactionTime;
       // Its `ready` session ends within the same time of its loss, so a much later report of one is a delayed poll.
       const Instant routed_time = std::min(peer.routed_time, watches_.at(node.id).member_time + 2 * use_duration);
-      if (member.lost_incarnation == peer.summary.incarnation && clock_.is_recent(routed_time, use_duration))
-        return true;
-      has_lost_node |= member.lost_incarnation != 0;
+      const bool is_loading = is_loading_member(node.id);
+      const bool is_process_lost = is_loading || member.lost_incarnation == peer.summary.incarnation;
+      if (is_process_lost && clock_.is_recent(routed_time, use_duration)) return true;
+      has_lost_node |= is_loading || member.lost_incarnation != 0;
       has_non_member |= member.incarnation == 0;
       was_routed |= peer.routed_time != kNever;
       has_ready_node |= member.incarnation != 0 && peer.report.was_ready_throughout;

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <span>
 #include <vector>
 
 #include "replication/core/core.h"
@@ -20,7 +21,7 @@ namespace seawall::replication {
 /// A scan releases the horizons up to the next activation, so frequent changes delay expiry by no more than two scans.
 class TickClock {
  public:
-  explicit TickClock(Core& core);
+  TickClock(Core& core, std::span<const record::Join> recovery_joins);
 
   /// Appends the records that are due. The state must include every earlier record.
   void decide(std::vector<Record>& records);
@@ -48,6 +49,9 @@ class TickClock {
   void update_awaited_node(NodeId node, std::vector<Record>& records);
   void update_capacity(std::vector<Record>& records) const;
   [[nodiscard]] bool has_progress(NodeId node) const;
+  /// Returns true if `node` is one of `recovery_members_`, and has just answered that it is not verified. It counts as
+  /// lost: no tick waits for it, and the recovery's hold covers its earlier hits.
+  [[nodiscard]] bool is_loading_member(NodeId node) const;
   /// Returns true if every node that is no member has left, and no member has answered a later process of one.
   [[nodiscard]] bool are_non_members_stopped() const;
   [[nodiscard]] bool must_restart_hold() const;
@@ -59,6 +63,9 @@ class TickClock {
   const ViewState& view_;
   const LocalState& local_;
   std::map<NodeId, Watch> watches_;
+  /// The voters that this recovery view made members, and that have been seen loading ever since its first tick.
+  NodeSet recovery_members_;
+  bool has_appended_tick_ = false;
   std::deque<Activation> unscanned_activations_;
   /// The last clock that this view would have appended without those.
   std::optional<ExpiryClock> unlimited_clock_;

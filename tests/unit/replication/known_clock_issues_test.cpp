@@ -47,20 +47,5 @@ TEST(KnownClockIssues, SessionExpiresWithinItsBoundAfterASlowRecovery) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(cluster.now, expiry_deadline), "expiry_deadline");
 }
 
-TEST(KnownClockIssues, LoadingThirdVoterDoesNotStopTheTicksAfterARecovery) {
-  TestCluster cluster{3, 2};
-  cluster.start_all();
-  ASSERT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
-  for (const NodeId voter : {1, 2}) cluster.kill_node(voter);
-  cluster.run_for(100ms);
-  cluster.start_node(1);
-  cluster.start_node(2).replica.set_table_writable(false);
-  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_node(1).get_status().health == Health::kReady; }));
-  const Tick first_tick = cluster.get_node(0).get_status().tick;
-  cluster.run_for(8 * kLocalTickDuration);
-  const int32_t tick_count = cluster.get_node(0).get_status().tick - first_tick;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(tick_count, 4), "tick_count");
-}
-
 }  // namespace
 }  // namespace seawall::replication
