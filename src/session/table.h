@@ -186,6 +186,9 @@ class SessionTable {
   void encode_uncovered(std::vector<SlotIndex>& slot_indexes, int32_t margin_ticks, Bytes& entries);
   /// Sets the dirty bit; an absent or expired entry is created as dirty and not live, or dropped if no slot is free.
   void mark_dirty(const SessionEntry& entry);
+  /// After reset_for_reload and before any merge: adds `entry` as an unconfirmed one, or raises the active_until of the
+  /// stored entry to its own. It is dropped if no slot is free.
+  void add_unconfirmed(const SessionEntry& entry);
   /// Returns true if a look-up with ObserverMode::mark_all has had a hit since the last call.
   bool take_marked_hit();
   /// Such a hit also stores the number of the current hit period for its entry. This starts the next period.

@@ -56,6 +56,26 @@ void SessionTable::reset_for_reload(const ExpiryClock& clock, bool restarts_time
   table.publish_clock(clock);
 }
 
+void SessionTable::add_unconfirmed(const SessionEntry& entry) {
+  Implementation& table = *implementation_;
+  PackedEntry packed = PackedEntry::pack(entry);
+  packed.state.bits |= SlotState::kLocalOnly;
+  const uint64_t key_hash = packed.hash_key(table.hash);
+  if (Slot* slot = table.slots.find(packed, key_hash).slot) {
+    const SlotState stored = slot->load_state();
+    if (stored.get_ticks_after(entry.value.active_until) >= 0) return;
+    const SlotState raised = stored.replace_tick(entry.value.active_until);
+    slot->state.fetch_xor(raised.bits ^ stored.bits);  // Keeps a dirty bit that a reader sets meanwhile.
+    table.get_checksum(*slot) += compute_digest_term(key_hash, raised) - compute_digest_term(key_hash, stored);
+    return;
+  }
+  try {
+    table.insert(packed, key_hash);
+  } catch (const TableFullError&) {
+    ++table.dropped_count;
+  }
+}
+
 size_t SessionTable::count_partitions_below(double hash_fraction) const {
   const Implementation& table = *implementation_;
   const auto bucket_count = static_cast<double>(table.slots.get_bucket_count());

@@ -34,12 +34,16 @@ void Subscriber::handle_batch(NodeId source, const Batch& batch, ByteView messag
   store_.apply_committed(batch, message, local_.get_dirty_bit_policy());
 }
 
-/// Keeps the sessions of a committed batch that cannot be applied as dirty entries, which are forwarded and
-/// resubmitted.
+/// Keeps the sessions of a committed batch that cannot be applied, so that they are forwarded and resubmitted.
 void Subscriber::keep_sessions(const Batch& batch) {
   std::vector<SessionEntry> entries;
   const ExpiryClock& clock = store_.get_state().clock;
   decode_entries(batch.entries, clock.tick, entries);
+  if (store_.get_phase() == Store::Phase::kEmpty) {
+    // Only the snapshot's clock can tell whether they have expired. A dirty entry would be resubmitted regardless.
+    for (const SessionEntry& entry : entries) table_.add_unconfirmed(entry);
+    return;
+  }
   // A stalled link can deliver a batch that the snapshot includes. Resubmitting its expired entries would revive them.
   const bool is_in_snapshot = store_.has_applied(batch.version);
   for (const SessionEntry& entry : entries) {

@@ -200,6 +200,22 @@ TEST(AddressIndexTest, KeepsThePairOfEveryLiveSessionThroughChurnAndAHold) {
   }
 }
 
+TEST(UnconfirmedEntryTest, BecomesDirtyOnlyIfItsHighestTickIsAboveTheHorizon) {
+  SessionTable table({.max_sessions = 100});
+  table.reset_for_reload(make_test_clock({100}, 40), /*restarts_timeouts=*/false);
+  table.add_unconfirmed({make_test_key(0), {Tick{110}, ProofLevel::kStrong}});
+  for (const Tick tick : {Tick{110}, Tick{190}, Tick{120}}) {
+    table.add_unconfirmed({make_test_key(1), {tick, ProofLevel::kStrong}});
+  }
+  EXPECT_TRUE(table.find(make_test_key(0)));
+  EXPECT_TRUE(table.verify_partition(0));
+
+  table.reset_for_reload(make_test_clock({200}, 40), /*restarts_timeouts=*/false);
+  EXPECT_EQ(table.resolve_unconfirmed(0, UnexpiredAction::kMarkDirty, /*includes_wrapped=*/true), 1);
+  EXPECT_FALSE(table.find(make_test_key(0)));
+  EXPECT_TRUE(table.find(make_test_key(1)).value_or(StoredSession{}).is_dirty);
+}
+
 TEST(AddressIndexTest, KeepsThePairsOfUnconfirmedSessionsDuringAReload) {
   constexpr uint32_t kHalfCount = 20'000;
   const Address server = Address::from_ipv4(1);

@@ -51,13 +51,18 @@ TEST(Campaign, FurtherSeedsHaveNoViolation) {
   EXPECT_EQ(result.violating_run_count, 0) << format_campaign(result);
 }
 
-// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+// Filter 6 diverges when it resumes, and then reads the batches of 12 s before its snapshot starts.
 TEST(Campaign, NodesWhoseClocksStoppedReviveNoSession) {
-  EXPECT_NONFATAL_FAILURE(expect_no_violation(generate_scenario(51'010'839), "pause-with-clock {1,5,6}"),
-                          "has_violation");
+  expect_no_violation(generate_scenario(51'010'839), "pause-with-clock {1,5,6}");
 }
 
-// A known issue of the README.
+// A recovery makes voter 2 a member while it reloads its table.
+TEST(Campaign, ReloadingVoterDelaysNoExpiryAfterARecovery) {
+  expect_no_violation(generate_scenario(7'421'057), "partition {2} start=4797 duration=11429");
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+// The mirror sends every packet of one flow to the primary, from 1 ms before it fails until before the router notices.
 TEST(Campaign, SessionIsEstablishedInTimeAfterThePrimaryLosesPower) {
   EXPECT_NONFATAL_FAILURE(expect_no_violation(generate_scenario(52'000'895), "power-loss {}+primary"), "has_violation");
 }
