@@ -15,6 +15,7 @@ that have expired and had no packet: once when the table is verified, and again 
 
 **Limits:** The checkpoint's digest omits these entries. A damaged key is detected unless a look-up still reaches its slot, and a damaged value is not.
 A process that dies during a reload still starts cold, as after any interrupted change, and loses the sessions that only it held.
+`ExtraSessionRestart.CrashDuringAReloadKeepsTheSessionsOfTheOnlyHolder` shows that, and is expected to fail. No fix was built: it would have to adopt memory that no digest covers.
 
 **Tests:** `ExtraSessionRestart.SecondWarmRestartKeepsTheExtraSessions`, the two `ExtraSessionRestart.SessionThatExpired*` tests, and
 `TableAdoptionTest.OnlyUnexpiredExtraSessionsStayDirty`. The last replaces `DirtyBitsAndUnreplicatedEntriesAreDropped`, which required the deletion.

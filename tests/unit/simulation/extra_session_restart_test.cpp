@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/simulation/scenario_generator.h"
@@ -30,6 +31,37 @@ TEST(ExtraSessionRestart, SecondWarmRestartKeepsTheExtraSessions) {
   simulation.run_scenario();
   ASSERT_TRUE(was_extra_session);
   EXPECT_TRUE(has_session);
+}
+
+/// A known issue of the README. The holder is killed in the reload that follows its first restart.
+TEST(ExtraSessionRestart, CrashDuringAReloadKeepsTheSessionsOfTheOnlyHolder) {
+  constexpr size_t kStaleTracker = 2;
+  constexpr size_t kHolder = 3;
+  Scenario scenario = make_site(1, 3, 2);
+  scenario.retains_memory = true;
+  scenario.rule_push_interval = 1h;
+  scenario.sessions.assign(1, {.start = 2500ms, .interval_min = 150ms, .interval_max = 400ms});
+  scenario.faults = {
+      {FaultKind::kPartition, 2s, 36100ms, make_mask(kStaleTracker)},
+      {FaultKind::kKill, 38s, 10s, make_mask(0) | make_mask(1) | make_mask(4)},
+      {FaultKind::kKill, 38s, 300ms, make_mask(kHolder)},
+      {.start = 39500ms, .duration = 300ms, .nodes = make_mask(kHolder), .trigger = Trigger::kSnapshotStart}};
+  Simulation simulation(scenario);
+  World& world = simulation.get_world();
+  const Node& holder = world.nodes.at(kHolder);
+  bool was_only_holder = false;
+  bool serves_after_crash = false;
+  bool has_session = false;
+  world.schedule_call(
+      39500ms, [&] { was_only_holder = holder.has_session(0) && !world.nodes.at(kStaleTracker).has_session(0); });
+  world.schedule_call(47s, [&] {
+    serves_after_crash = holder.get_incarnation() == 3 && holder.has_served();
+    has_session = holder.has_session(0);
+  });
+  simulation.run_scenario();
+  ASSERT_TRUE(was_only_holder);
+  ASSERT_TRUE(serves_after_crash);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_session), "has_session");
 }
 
 /// The holder is down while the majority expires session 0. With `meets_stale_tracker`, the tracker that has
