@@ -1,4 +1,4 @@
-# epochs-2: an empty table outranks the trackers' images (partly open)
+# epochs-2: an empty table outranks the trackers' images
 
 **Found by:** a model tester (epochs).
 
@@ -16,7 +16,15 @@ has restored the same history, and the recovery awaits it. It loads no unrelated
 Returned images can fill the table to 142% of `max_sessions`, and their sessions beyond that are dropped. With 270,000 sessions on each side and
 `max_sessions = 300000`, the site kept all of its own and about 155,000 of the images', and then refused an import.
 
-**Still open:** If the trackers get their `data` back one at a time while the other two keep a view, each discards its image. Such a voter cannot be told from one
-that was off during a restore, whose ended sessions must not return.
+**Images that return one at a time:** While the other two voters kept a view, each returning voter discarded its image and overwrote the file. Such a voter cannot be told from one
+that was off during a restore, whose ended sessions must not return. The second can: the first now names the last view of its discarded image in its replies, and a
+voter whose image includes that view resubmits. It waits up to 1.5 s for the other voters' replies, because the donor may connect first. `ImageStore` also renames
+an image that shares no view with its successor. It compares the two files, so that also covers a warm start, which never reads the image.
 
-**Tests:** `test_a_start_without_the_data_volumes_erases_no_image` and `UnrelatedImageTest`. `ImagesThatReturnOneAtATimeKeepTheirSessions` is expected to fail.
+**Cost of that:** The third voter resubmits too, because a commit may be only in the first and third images. If it returns much later, sessions that have expired
+again get one more timeout. A renamed file stays until the operator removes it. Replies have one more field, in the unreleased wire version 2.
+
+**Limit:** Sessions that only the first image has stay in its file, as do all if each voter restarts before the next returns. `docs/backup.md` says how to get them back.
+
+**Tests:** `test_a_start_without_the_data_volumes_erases_no_image`, `test_returning_volumes.py`, `UnrelatedImageTest` and
+`ImageStoreTest.UnrelatedImageSurvivesAFailureAtEachStepOfItsReplacement`.

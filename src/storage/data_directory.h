@@ -31,6 +31,7 @@ class DataDirectory {
   void replace_file(const std::string& name, FileKind kind, std::initializer_list<ByteView> records) const;
   /// Removes a file and reports a failure instead of throwing.
   void discard_file(const std::string& name) const;
+  void report_problem(const std::string& message) const { report_problem_(message); }
 
   [[nodiscard]] FileSystem& get_file_system() const { return file_system_; }
   [[nodiscard]] uint64_t get_cluster_id() const { return cluster_id_; }

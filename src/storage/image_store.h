@@ -14,7 +14,8 @@ namespace seawall::storage {
 bool read_image(const DataDirectory& directory, const std::function<bool(ByteView)>& restore_record);
 
 /// Writes a voter's images (see replication::Environment) so that one committed image survives any crash or I/O error.
-/// An image has a partial name until its commit renames it over the previous one. One thread makes all calls.
+/// An image has a partial name until its commit renames it over the previous one. A previous image of another history
+/// is kept under a name of its own. One thread makes all calls.
 class ImageStore {
  public:
   using ImageId = replication::ImageId;

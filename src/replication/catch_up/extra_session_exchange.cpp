@@ -44,13 +44,20 @@ void ExtraSessionExchange::handle_request(NodeId source, const ExtraSessionReque
   Bytes entries;
   table_.encode_extra_entries(request.partition_index, entries);
   const bool is_last = request.partition_index + 1 == table_.get_partition_count();
-  outbox_.send(source, ExtraSessionPart{request, is_last, entries}, Channel::kBulk);
+  SetIds set_ids = local_.extra_set_ids;
+  merge_set_ids(set_ids, local_.copied_set_ids);
+  outbox_.send(source, ExtraSessionPart{request, is_last, entries, std::move(set_ids)}, Channel::kBulk);
 }
 
 void ExtraSessionExchange::handle_part(NodeId source, const ExtraSessionPart& part) {
   const auto position = transfers_.find(source);
   if (position == transfers_.end() || position->second.request != part.request || !must_fetch_from(source)) return;
   store_.keep_extra_sessions(part.entries);
+  merge_set_ids(local_.copied_set_ids, part.set_ids);
+  // No node holds the set with a new id, so none skips the wait for sessions of an unknown origin.
+  if (part.set_ids.empty() || local_.copied_set_ids.size() > kSetIdCountMax) {
+    local_.copied_set_ids = {part.request.nonce};
+  }
   Transfer& transfer = position->second;
   ++transfer.request.partition_index;
   transfer.request_time = kNever;
@@ -60,7 +67,9 @@ void ExtraSessionExchange::handle_part(NodeId source, const ExtraSessionPart& pa
 
 void ExtraSessionExchange::update_set_ids() {
   const bool is_full = local_.extra_set_ids.size() > kSetIdCountMax;
-  if (is_full || (local_.summary.is_current && !local_.summary.has_extra_sessions)) local_.extra_set_ids.clear();
+  const bool has_resubmitted = local_.summary.is_current && !local_.summary.has_extra_sessions;
+  if (is_full || has_resubmitted) local_.extra_set_ids.clear();
+  if (has_resubmitted) local_.copied_set_ids.clear();
   if (store_.get_phase() == Store::Phase::kRestored) restored_chain_ = store_.get_state().chain;
   if (counters_.divergences != 0) restored_chain_ = {};
   const uint64_t previous_count = std::exchange(extra_set_count_, store_.get_extra_set_count());
@@ -112,10 +121,17 @@ bool ExtraSessionExchange::must_fetch_from(NodeId node) const {
          summary.wire_version && store_.is_verified() && summary.applied.view == store_.get_applied().view;
 }
 
+bool ExtraSessionExchange::has_only_copies(NodeId node) const {
+  const Peer& peer = peers_.get_peer(node);
+  return !peer.copied_set_ids.empty() && std::ranges::includes(local_.extra_set_ids, peer.copied_set_ids) &&
+         std::ranges::includes(local_.extra_set_ids, peer.extra_set_ids);
+}
+
 void ExtraSessionExchange::update_transfers() {
   local_.unfetched_holders.reset();
   local_.first_unfetched_holders.reset();
   local_.superset_holders.reset();
+  local_.copy_holders.reset();
   update_set_ids();
   if (local_.summary.is_current || !peers_.is_filter(peers_.get_local_id())) return transfers_.clear();
   std::erase_if(transfers_, [this](const auto& item) {
@@ -132,6 +148,7 @@ void ExtraSessionExchange::update_transfers() {
     const SetIds& holder_ids = get_set_ids(holder);
     local_.unfetched_holders.set(holder);
     local_.first_unfetched_holders.set(holder, transfer.is_first);
+    local_.copy_holders.set(holder, has_only_copies(holder));
     local_.superset_holders.set(
         holder, holder_ids != local_.extra_set_ids && std::ranges::includes(holder_ids, local_.extra_set_ids));
   }

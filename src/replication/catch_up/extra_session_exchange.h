@@ -41,6 +41,8 @@ class ExtraSessionExchange {
   };
 
   [[nodiscard]] bool must_fetch_from(NodeId node) const;
+  /// See LocalState::copy_holders.
+  [[nodiscard]] bool has_only_copies(NodeId node) const;
   [[nodiscard]] const SetIds& get_set_ids(NodeId node) const { return peers_.get_peer(node).extra_set_ids; }
   /// Adds a set id after a reload that kept extra sessions.
   void update_set_ids();

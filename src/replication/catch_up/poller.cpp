@@ -14,6 +14,11 @@ static_assert(kDonorSearchInterval < kPeerTimeout);
 /// Trackers without a vote poll each other only to test the links that their flow summaries take.
 constexpr Duration kLinkTestInterval = 2 * kPollInterval;
 
+Version2Field<std::vector<uint64_t>> omit_if_empty(const std::vector<uint64_t>& set_ids) {
+  if (set_ids.empty()) return {};
+  return set_ids;
+}
+
 }  // namespace
 
 Poller::Poller(Core& core, StreamServer& stream_server, const Subscriber& subscriber)
@@ -33,7 +38,8 @@ void Poller::handle_poll(NodeId source, const Poll& poll) {
   peers_.record_poll(source, poll);
   const std::optional<StreamStatus> stream = stream_server_.handle_poll(source, poll);
   outbox_.send(source, Reply{local_.summarize(), poll.summary.incarnation, poll.send_time, table_.get_digest(),
-                             get_site_health(), stream, local_.extra_set_ids});
+                             get_site_health(), store_.get_discarded_view(), stream,
+                             omit_if_empty(local_.extra_set_ids), omit_if_empty(local_.copied_set_ids)});
 }
 
 bool Poller::handle_reply(NodeId source, const Reply& reply) {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace seawall::replication {
 namespace {
 
@@ -62,10 +64,16 @@ bool SnapshotLoader::prepare_store(const SnapshotStart& start) {
   if (is_capacity_too_low_ || view_.is_primary()) return false;
   if (store_.has_version() && store_.get_applied() != transfer_->applied_at_request) return false;
   const bool donor_wins = transfer_->donor_wins || start.primary_view == view_.get_fence();
-  // Other voters may be about to return with the same image; see Store::has_shared_image.
-  if (!donor_wins && !view_.find_primary() && peers_.is_voter(peers_.get_local_id()) &&
-      store_.has_unrelated_image(start.state.chain)) {
-    return false;
+  if (peers_.is_voter(peers_.get_local_id()) && store_.has_unrelated_image(start.state.chain)) {
+    // Other voters may be about to return with the same image; see Store::has_shared_image.
+    if (!donor_wins && !view_.find_primary()) return false;
+    // One that has already returned may connect later than the donor.
+    const auto is_unheard = [this](NodeId voter) { return peers_.get_peer(voter).answered_poll_time == kNever; };
+    if (unrelated_since_ == kNever) unrelated_since_ = clock_.get_now();
+    if (!store_.has_shared_image() && clock_.is_recent(unrelated_since_, kStallTimeout) &&
+        std::ranges::any_of(peers_.get_voters(), is_unheard)) {
+      return false;
+    }
   }
   if (donor_wins || store_.get_merged() <= start.state.chain.tip) return true;
   // The donor is behind. Only a node that holds nothing but part of a snapshot starts again from it.

@@ -83,6 +83,8 @@ class SnapshotLoader {
   Instant retry_time_ = kNever;
   /// When the first of the transfers began that this node has tried since it last had a version.
   Instant load_start_time_ = kNever;
+  /// When a donor first offered a table that shares no view with this voter's image.
+  Instant unrelated_since_ = kNever;
   bool is_table_writable_ = true;
   bool is_capacity_too_low_ = false;
 };

@@ -45,8 +45,12 @@ class LocalState {
   NodeSet first_unfetched_holders;
   /// The subset that has every set of extra sessions that this filter has, and another one.
   NodeSet superset_holders;
+  /// The subset that has only copies from sets that this filter holds completely.
+  NodeSet copy_holders;
   /// Written by ExtraSessionExchange: the sets of extra sessions that this node holds completely, in ascending order.
   std::vector<uint64_t> extra_set_ids;
+  /// Likewise, the sets of which it may have fetched any session, even in an incomplete transfer.
+  std::vector<uint64_t> copied_set_ids;
   /// Written by Drain: this drained filter serves as a degraded one, because it knows of no replacement.
   bool is_standby = false;
   bool has_worker_backlog = false;

@@ -23,7 +23,9 @@ struct Peer {
   Instant answered_poll_time = kNever;
   Duration round_trip{};
   SiteHealth site;
+  std::optional<View> discarded_view;
   std::vector<uint64_t> extra_set_ids;
+  std::vector<uint64_t> copied_set_ids;
 };
 
 /// The nodes of the roster, and what this node has heard from each.

@@ -34,6 +34,7 @@ NodeSet CatchUpGate::find_peers_ahead() const {
   NodeSet nodes = local_.unfetched_holders;
   if (nodes.any() && has_unserved_router()) nodes = local_.first_unfetched_holders;
   if (has_withdrawn_for_holder_) nodes = find_better_holders();
+  nodes &= ~local_.copy_holders;
   for (const auto& [node, targets] : targets_) {
     const auto reached = reached_times_.find(node);
     const bool is_followed = reached != reached_times_.end() && clock_.is_recent(reached->second, kDiscoveryTime);

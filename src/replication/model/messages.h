@@ -153,8 +153,10 @@ struct Reply {
   Instant poll_send_time;
   uint64_t digest = 0;  ///< At `summary.applied`.
   SiteHealth site;
+  Version2Field<View> discarded_view;  ///< See Store::get_discarded_view.
   std::optional<StreamStatus> stream;
-  Version2Field<std::vector<uint64_t>> extra_set_ids;  ///< See LocalState::extra_set_ids.
+  Version2Field<std::vector<uint64_t>> extra_set_ids;   ///< See LocalState::extra_set_ids.
+  Version2Field<std::vector<uint64_t>> copied_set_ids;  ///< See LocalState::copied_set_ids.
 };
 
 /// Answers a process that the roster at `version` does not list at its address. Needs wire version 2.
@@ -260,6 +262,8 @@ struct ExtraSessionPart {
   ExtraSessionRequest request;
   bool is_last = false;
   ByteView entries;
+  /// Every set that `entries` may belong to, in ascending order.
+  std::vector<uint64_t> set_ids;
 };
 
 // ---- Rule sets ----

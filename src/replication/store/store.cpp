@@ -179,7 +179,9 @@ void Store::prepare_reload(const ReplicatedState& state) {
   const bool is_other_branch =
       !is_ancestor && merged.view != tip.view && !own_chain.contains(tip) && !state.chain.has_forgotten(merged);
   // The site has run without the voters' disks, so none of its views has expired or given up these sessions.
-  const bool keeps_image = has_shared_image() && has_unrelated_image(state.chain);
+  const bool is_unrelated = has_unrelated_image(state.chain);
+  const bool keeps_image = is_unrelated && has_shared_image();
+  if (is_unrelated && !keeps_image) discarded_view_ = get_applied().view;
   if (is_other_branch && phase_ != Phase::kEmpty) {
     report_divergence(fmt::format("version {} is not an ancestor of {}", format_version(merged), format_version(tip)));
     if (is_from_disk_ && !keeps_image) return discard();
@@ -287,6 +289,12 @@ void Store::report_damaged_memory() {
 void Store::learn_last_insert(const Summary& peer) {
   if (!peer.last_insert || *peer.last_insert >= last_insert_ || !peer.is_verified || !is_verified()) return;
   if (peer.applied >= last_insert_ && has_applied(peer.applied)) last_insert_ = *peer.last_insert;
+}
+
+void Store::compare_image(const Summary& voter, const std::optional<View>& discarded_view) {
+  is_image_shared_ |= !voter.was_verified && has_applied(voter.applied);
+  is_image_shared_ |=
+      discarded_view && std::ranges::count(state_.chain.links, *discarded_view, &ViewChain::Link::view) != 0;
 }
 
 void Store::mark_verified() {

@@ -43,13 +43,16 @@ class Store {
   /// only if this process has applied its Leave since the last snapshot.
   [[nodiscard]] uint64_t get_last_member_incarnation(NodeId node) const;
   [[nodiscard]] bool is_from_disk() const { return is_from_disk_; }
-  /// Returns true if this is a restored image, and another voter has restored one of its ancestors or the same version.
-  /// A restore needs two voters, so these are not the disks of machines that were off during one.
+  /// Returns true if this is a restored image, and another voter has restored one of its ancestors or the same version,
+  /// or has discarded an image that ends in one of its views. A restore needs two voters, so these are not the disks of
+  /// machines that were off during one.
   [[nodiscard]] bool has_shared_image() const { return phase_ == Phase::kRestored && is_image_shared_; }
   /// Returns true if this is a restored image, and the table with `chain` did not descend from any of its views.
   [[nodiscard]] bool has_unrelated_image(const ViewChain& chain) const {
     return phase_ == Phase::kRestored && !chain.is_related(state_.chain) && !chain.has_forgotten(get_applied());
   }
+  /// Returns the last view of an unrelated image whose sessions this process has discarded.
+  [[nodiscard]] const Version2Field<View>& get_discarded_view() const { return discarded_view_; }
   /// During a reload, the table counts only the sessions that the snapshot has confirmed, but still serves the others.
   [[nodiscard]] SessionCounts get_session_counts() const;
   [[nodiscard]] const ReplicatedState& get_state() const { return state_; }
@@ -113,8 +116,8 @@ class Store {
   void scan_next_partition();
   /// A snapshot does not tell which batch last added a session, but a verified `peer` does.
   void learn_last_insert(const Summary& peer);
-  /// Updates has_shared_image() from the summary of another voter.
-  void compare_image(const Summary& voter) { is_image_shared_ |= !voter.was_verified && has_applied(voter.applied); }
+  /// Updates has_shared_image() from the summary of another voter, and its get_discarded_view().
+  void compare_image(const Summary& voter, const std::optional<View>& discarded_view);
   void mark_verified();
   void mark_intact() { is_intact_ = true; }
   /// Gives up the version. Unless they came from a disk image, the sessions stay, and those that the next snapshot
@@ -160,6 +163,7 @@ class Store {
   /// An unconfirmed entry may be a session that the snapshot's branch has never had.
   bool may_have_extra_sessions_ = false;
   std::vector<SessionEntry> truncated_entries_;
+  Version2Field<View> discarded_view_;
   Version verified_version_;
   Version last_insert_;
   /// Nonzero from a node's Leave until its next Join.

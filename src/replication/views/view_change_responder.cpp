@@ -59,7 +59,8 @@ void ViewChangeResponder::update_intact_state() {
   if (!peers_.is_voter(peers_.get_local_id())) return;
   if (store_.get_phase() == Store::Phase::kRestored) {
     for (const NodeId voter : peers_.get_voters()) {
-      if (voter != peers_.get_local_id()) store_.compare_image(peers_.get_peer(voter).summary);
+      const Peer& peer = peers_.get_peer(voter);
+      if (voter != peers_.get_local_id()) store_.compare_image(peer.summary, peer.discarded_view);
     }
   }
   if (view_.is_in_recovery() && store_.is_verified() && store_.get_applied().view == view_.get_fence()) {

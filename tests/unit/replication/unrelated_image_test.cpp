@@ -1,6 +1,5 @@
 // A site runs without the voters' disks, and their images then return beside its table.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/replication/test_cluster.h"
@@ -77,14 +76,37 @@ TEST_F(UnrelatedImageTest, SingleImageRevivesNothing) {
   }
 }
 
-// Expected to fail: a known issue of the README.
 TEST_F(UnrelatedImageTest, ImagesThatReturnOneAtATimeKeepTheirSessions) {
   for (const NodeId voter : kVoters) {
     start_from_image(voter);
     wait_until_ready();
   }
-  const bool is_lost = cluster.get_node(0).table.get_counts().total < kStoredCount + kNewCount;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost), "is_lost");
+  cluster.run_for(250ms);  // No recovery awaits the resubmission.
+  expect_session_count(kStoredCount + kNewCount);
+  cluster.run_for(59s);
+  expect_session_count(kStoredCount + kNewCount);
+  cluster.run_for(63s);
+  expect_session_count(0);
+}
+
+TEST_F(UnrelatedImageTest, SecondImageIsKeptIfTheFirstVoterConnectsLate) {
+  const NodeId first_voter = (cluster.get_primary() + 1) % kVoters.size();
+  const NodeId second_voter = (first_voter + 1) % kVoters.size();
+  start_from_image(first_voter);
+  expect_session_count(kNewCount);
+  cluster.cut_link(first_voter, second_voter);
+  start_from_image(second_voter);
+  cluster.run_for(1s);
+  cluster.cut_links.clear();
+  cluster.run_for(1s);
+  expect_session_count(kStoredCount + kNewCount);
+}
+
+TEST_F(UnrelatedImageTest, SingleImageIsReplacedWhileAnotherVoterIsDown) {
+  const NodeId failed_voter = (cluster.get_primary() + 1) % kVoters.size();
+  cluster.kill_node(failed_voter);
+  start_from_image((failed_voter + 1) % kVoters.size());
+  expect_session_count(kNewCount);
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include "replication/model/messages.h"
 #include "tests/unit/storage/storage_fixture.h"
 
 namespace seawall::storage {
@@ -25,6 +26,34 @@ TEST_F(ImageStoreTest, OldImageServesUntilTheNewOneIsCommitted) {
   disk.lose_power(random);
   EXPECT_THAT(read_image_records(), ElementsAre("new", "tail"));
   EXPECT_THAT(disk.list_files(), ElementsAre("image"));
+}
+
+replication::SharedBytes encode_snapshot_start(uint64_t view_id) {
+  return replication::encode_message(
+      replication::SnapshotStart{.state = replication::make_initial_state({}, Tick{}, 1000, view_id)});
+}
+
+TEST_F(ImageStoreTest, UnrelatedImageSurvivesAFailureAtEachStepOfItsReplacement) {
+  images.append_record(1, *encode_snapshot_start(0xa));
+  images.commit_image(1);
+  images.close_image(1);
+  const auto original_files = disk.files;
+  replication::ImageId image = 1;
+  for (size_t write_count = 0; write_count <= 4; ++write_count) {
+    disk.files = original_files;
+    problems.clear();
+    for (const size_t remaining_count : {write_count, simulation::MemoryFileSystem::kUnlimitedWrites}) {
+      disk.remaining_write_count = remaining_count;
+      images.append_record(++image, *encode_snapshot_start(0xb));
+      images.commit_image(image);
+      images.close_image(image);
+      disk.lose_power(random);
+    }
+    const std::string kept_name = "image-unrelated-000000000000000a-1";
+    ASSERT_THAT(disk.list_files(), ElementsAre("image", kept_name)) << write_count;
+    EXPECT_EQ(disk.files.at(kept_name).content, original_files.at("image").content);
+    EXPECT_THAT(problems, ElementsAre(testing::HasSubstr(kept_name)));
+  }
 }
 
 TEST_F(ImageStoreTest, PowerLossLeavesAPrefixThatIncludesTheSyncedRecords) {
