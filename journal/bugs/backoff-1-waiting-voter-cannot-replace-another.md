@@ -11,6 +11,7 @@ The two running voters established no session, even after the backoff's 5 s, in 
 
 **Fix:** Two intact voters now readmit the excluded one with at least half of the filters, which is also what inserts need. Those filters only have to tell the
 third voter of the view. Its own recovery needs most filters, and so includes one of them. Two readmissions share an intact voter, and need no common filter.
+With real processes, the site was `ready` 0.24 s after the two failures; without the fix it was not after 12 s.
 This also ends the same wait for a voter that was lost in a network partition.
 
 **Cost:** None is known. The backoff is unchanged.
