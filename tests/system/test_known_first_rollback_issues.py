@@ -1,0 +1,31 @@
+"""The first `rules rollback` after an upgrade from release 0.1.0."""
+
+import shutil
+import tomllib
+from collections.abc import Callable
+
+import pytest
+from local_cluster import LocalCluster
+from test_earlier_files import RELEASED_FIXTURE
+
+
+def get_server_addresses(cluster: LocalCluster) -> set[str]:
+    return {server["address"] for server in tomllib.loads(cluster.run("rules", "show").stdout)["server"]}
+
+
+def test_the_first_rollback_keeps_the_last_server_that_the_release_added(
+    create_cluster: Callable[..., LocalCluster], request: pytest.FixtureRequest
+) -> None:
+    cluster = create_cluster()
+    # In the fixture, version 2 is a push and version 3 adds a server.
+    shutil.copytree(RELEASED_FIXTURE / "site", cluster.directory, dirs_exist_ok=True, copy_function=shutil.copyfile)
+    cluster.start()
+    cluster.run("rules", "add-server", "198.51.100.200", "udp/1")
+    expected_addresses = get_server_addresses(cluster)
+    # A refusal is correct too, because release 0.1.0 does not record which version was the last push.
+    assert cluster.run("rules", "rollback", expected_exit_code=None).returncode in (0, 1)
+    addresses = get_server_addresses(cluster)
+
+    reason = "a rollback without a version treats the last change of release 0.1.0 as a push"
+    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason))
+    assert addresses == expected_addresses
