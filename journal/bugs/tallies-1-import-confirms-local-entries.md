@@ -11,6 +11,6 @@ in 8 trials without the fault. A complete cut of 0.6 s lost none in 8 trials. be
 **Cause:** `establish_entries` counts every result of `SessionTable::find`, which includes entries outside the replicated table. A deposed primary turns its uncommitted
 batches into such entries, in `Store::resubmit_truncated_entries`.
 
-**Fix:** None yet. The import should count only entries with `is_live`.
+**Fix:** The import counts only entries with `is_live`. In the directed case it now answers 503, for an unknown outcome, in 8 of 8 trials.
 
-**Test:** `test_an_import_confirms_no_session_that_only_its_node_holds` in `tests/interop/test_import_known_issues.py`, marked as expected to fail.
+**Test:** `test_an_import_confirms_no_session_that_only_its_node_holds` in `tests/interop/test_import_faults.py`. It failed 12 of 12 runs without the fix.

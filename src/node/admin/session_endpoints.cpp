@@ -80,7 +80,7 @@ void keep_longer_classes(const SessionTable& table, const rules::Timeouts& timeo
   }
 }
 
-/// Submits `entries` and waits until they are in this node's table, or stop arriving. Leaves the refused ones.
+/// Submits `entries` and waits until they are live in this node's table, or stop arriving. Leaves the refused ones.
 /// Throws HttpError 503 if a missing one may have been accepted.
 void establish_entries(AdminApi& api, const rules::Timeouts& timeouts, std::vector<SessionEntry>& entries) {
   constexpr Duration kStallTimeout = 3s;
@@ -93,7 +93,8 @@ void establish_entries(AdminApi& api, const rules::Timeouts& timeouts, std::vect
     if (!was_current) return 0;
     return std::erase_if(entries, [&](const SessionEntry& entry) {
       const auto session = table.find(entry.key);
-      return session && session->entry.value.proof >= entry.value.proof &&
+      // An entry that is not live may exist only on this node, such as one of a deposed primary's uncommitted batches.
+      return session && session->is_live && session->entry.value.proof >= entry.value.proof &&
              timeouts[session->entry.value.timeout_class] >= timeouts[entry.value.timeout_class];
     });
   };

@@ -9,15 +9,10 @@ import struct
 import tomllib
 from pathlib import Path
 
-import pytest
 from linked_cluster import LinkedCluster, open_socket
 
 SESSION_COUNT = 200
 VOTERS = ("tracker-1", "tracker-2", "tracker-3")
-
-
-class UncommittedImportError(Exception):
-    """The reply counts more established sessions than any voter has committed."""
 
 
 def send_import(cluster: LinkedCluster, admin_address: str) -> tuple[int, bytes]:
@@ -35,7 +30,6 @@ def send_import(cluster: LinkedCluster, admin_address: str) -> tuple[int, bytes]
         return response.status, response.read()
 
 
-@pytest.mark.xfail(raises=UncommittedImportError, strict=True, reason="an import counts entries that are only local")
 def test_an_import_confirms_no_session_that_only_its_node_holds(tmp_path: Path) -> None:
     with contextlib.ExitStack() as cleanup:
         cluster = LinkedCluster(tmp_path, cleanup)
@@ -52,5 +46,4 @@ def test_an_import_confirms_no_session_that_only_its_node_holds(tmp_path: Path) 
         status, reply = send_import(cluster, nodes[primary]["admin_address"])
         assert status in (200, 503), reply
         session_counts = sorted(cluster.get_status(name)["session_count"] for name in VOTERS)
-        if status == 200 and json.loads(reply)["established_count"] > session_counts[-1]:
-            raise UncommittedImportError(f"the reply is {reply!r}, but the voters have {session_counts} sessions")
+        assert status == 503 or json.loads(reply)["established_count"] <= session_counts[-1], (reply, session_counts)
