@@ -1,4 +1,4 @@
-# closing-2: a rollback does not restore a node that was added during an unfinished rollback (open)
+# closing-2: a rollback does not restore a node that was added during an unfinished rollback
 
 **Found by:** a model tester (closing), with a script of another (options). Not a regression: in release 0.1.0 the same rollback stops at its first node.
 
@@ -8,6 +8,7 @@ No packet was lost. Without the added filter, every node returns to A.
 
 **Cause:** The fix of [ranges-3](ranges-3-retry-after-a-failed-rollback.md) is incomplete. `list_unrestored_steps` covers only the nodes in the plan of the unfinished rollback.
 
-**Fix:** Open, and not attempted. A node that this plan lacks could inherit its target too.
+**Fix:** Before a new plan inherits from an unfinished one, that plan gets steps for the nodes that it lacks, by the [same rule](closing-1-skipped-node-returns-upgraded.md)
+as at `--resume`. A node that was added during an unfinished upgrade had the same bug. The fix has no cost.
 
-**Test:** `test_a_rollback_restores_a_node_that_was_added_during_an_unfinished_rollback`, an expected failure.
+**Test:** `test_a_rollback_restores_a_node_that_was_added_during_an_unfinished_rollback` and `NodeThatWasAddedDuringAnUnfinishedPlanInheritsThePreviousBuild`.

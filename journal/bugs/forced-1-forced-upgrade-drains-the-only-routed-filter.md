@@ -1,4 +1,4 @@
-# forced-1: a forced upgrade drains the only filter that the router uses (open)
+# forced-1: a forced upgrade drains the only filter that the router uses
 
 **Found by:** a model tester (forced), in the fix of [prefixes-1](prefixes-1-refused-stop-blocks-a-forced-upgrade.md).
 
@@ -8,8 +8,11 @@ the router always has one. This is a regression of cb35fd6: 10a0999 refuses the 
 
 **Cause:** `is_needed_for_inserts` forces the drain to bypass `check_stop`. A forced drain also bypasses the router condition of `check_drain`.
 
-**Not fixed:** No fix has been tried. For a node that only the insert quorum needs, the upgrade could request an unforced drain before the forced one.
+**Fix:** A drain names the checks that it skips (`DrainOverride`). For such a node the upgrade sends `ignore_insert_quorum`, and the node's stop is then checked like
+a drain. Nodes of release 0.1.0 ignore the option, and need none. An unforced drain before the forced one was rejected: a filter whose drain is forced does not
+return if its replacement fails while the restart command runs.
 
-**Test:** `test_force_beside_dead_nodes_does_not_drain_the_last_filter_of_a_router` is expected to fail.
+**Cost:** None. Unreleased builds from f957093 up to this fix ignore the option, so beside such dead nodes they need `seawall drain --force`.
 
-**Why the change stays:** Without cb35fd6, no upgrade can finish beside those dead nodes. This bug also needs a filter without BFD.
+**Test:** `test_force_beside_dead_nodes_does_not_drain_the_last_filter_of_a_router` and
+`test_a_filter_of_the_insert_quorum_returns_if_its_replacement_fails_before_its_restart`.

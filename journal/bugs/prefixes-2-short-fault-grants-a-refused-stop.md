@@ -1,4 +1,4 @@
-# prefixes-2: a refused stop is granted during another node's short fault (open)
+# prefixes-2: a refused stop is granted during another node's short fault
 
 **Found by:** a model tester (prefixes), in the fix of [replicas-2](replicas-2-stops-break-a-quorum.md).
 
@@ -8,6 +8,13 @@ without the fault the stop stays refused. It is no regression: release 0.1.0 nev
 
 **Cause:** The node repeats its request. `check_stop` grants it whenever the reachable nodes lack an insert quorum, however briefly. Without a primary, `has_replacements` ignores that quorum.
 
-**Not fixed:** No fix has been tried. A stop that was refused for the insert quorum could wait until that quorum exists without the node.
+**Fix:** The node remembers a refusal for the insert quorum (`Drain::decide_stop`), until a primary grants the stop with that quorum or the node is resumed. It
+recognizes both answers by their text, so no message has a new field. Refusing every stop without an insert quorum was rejected: a site whose filters are off
+could then restart no voter.
 
-**Test:** `KnownStopIssues.RefusedStopStaysRefusedWhileAnotherFilterRestarts` is expected to fail.
+**Cost:** If the other node never returns, the stop waits until a stopped node does, or until it is forced.
+
+**Still open:** A stop that is first decided while the quorum is already lost is granted, with a warning in the log. Drained nodes count for the quorum, so
+killing them instead of stopping them can lose it, as any crash can.
+
+**Test:** `RefusedStopTest`.

@@ -8,5 +8,6 @@ stops after `--timeout`. Under `up`, `--resume` then kills the voter and succeed
 **Cause:** The destructor of `DiskImageWriter` joins the thread without a timeout.
 
 **Fix:** If the sync that the stop requested is still pending 2 s after its timeout, the destructor ends the process with exit code 1.
+A [timeout for the whole stop](options-4-other-disk-threads-block-a-stop.md) has since replaced that.
 
 **Test:** `test_a_voter_whose_disk_thread_hangs_exits`.

@@ -62,10 +62,12 @@ void warn_unless_left(const RequestResult& result) {
 
 }  // namespace
 
-RequestResult DrainController::drain_node(bool is_forced) {
+RequestResult DrainController::drain_node(DrainOverride drain_override) {
   const std::scoped_lock lock(mutex_);
   is_stop_requested_ = false;
-  RequestResult result = withdraw_from_routers(is_forced);
+  RequestResult result = withdraw_from_routers(drain_override == DrainOverride::kAll);
+  is_insert_quorum_ignored_ |=
+      drain_override == DrainOverride::kInsertQuorum && result.outcome == RequestOutcome::kSucceeded;
   if (withdrawal_time_ && !is_drained_) return_to_service();
   return result;
 }
@@ -129,7 +131,7 @@ void DrainController::update_standby() {
 void DrainController::return_to_service() {
   host_.submit_task([](Replica& replica, Instant now) { replica.cancel_drain(now); }).get();
   workers_.set_withdrawn(false);
-  is_drained_ = is_forced_ = is_standby_ = false;
+  is_drained_ = is_forced_ = is_insert_quorum_ignored_ = is_standby_ = false;
   if (std::exchange(withdrawal_time_, std::nullopt)) spdlog::info("returning to service");
 }
 
@@ -159,7 +161,7 @@ void DrainController::stop_with_cluster() {
 }
 
 std::future<RequestResult> DrainController::start_drain(bool is_forced) {
-  const auto start = is_stop_requested_ ? &Replica::start_stop : &Replica::start_drain;
+  const auto start = is_stop_requested_ && !is_insert_quorum_ignored_ ? &Replica::start_stop : &Replica::start_drain;
   return host_.submit_request([start, is_forced](Replica& replica, RequestId request, Instant now) {
     (replica.*start)(request, is_forced, now);
   });

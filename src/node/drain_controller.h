@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "io/bfd/bfd_transport.h"
+#include "node/drain_override.h"
 #include "node/replica/replica_host.h"
 #include "node/spare_check.h"
 #include "node/workers/packet_plane.h"
@@ -36,9 +37,9 @@ class DrainController {
         bfd_(bfd),
         read_routing_(std::move(read_routing)) {}
 
-  /// Signals `down` and keeps forwarding until the routers have moved. Unless `is_forced`, it is refused, and changes
-  /// nothing, if the cluster cannot spare the node or a router keeps sending sessions through it.
-  replication::RequestResult drain_node(bool is_forced);
+  /// Signals `down` and keeps forwarding until the routers have moved. Unless `drain_override` is kAll, it is refused,
+  /// and changes nothing, if the cluster cannot spare the node or a router keeps sending sessions through it.
+  replication::RequestResult drain_node(DrainOverride drain_override);
   /// Makes a drained node report its last refreshes and leave the membership, so that its removal holds no expiry.
   void prepare_removal();
   /// Returns a drained node to service. Throws an Error if it is stopping.
@@ -97,6 +98,8 @@ class DrainController {
   bool is_standby_ = false;  ///< See Replica::update_standby.
   /// A forced drain also permits the stop that follows it.
   bool is_forced_ = false;
+  /// The stop that follows this drain is checked like a drain, which needs no insert quorum.
+  bool is_insert_quorum_ignored_ = false;
   /// The count of session packets at the end of the drain.
   uint64_t drained_packet_count_ = 0;
   bool is_stop_requested_ = false;  ///< The last withdrawal was for stop_node.

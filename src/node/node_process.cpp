@@ -10,6 +10,7 @@
 #include "io/http/cluster_status.h"
 #include "io/thread/thread_heap.h"
 #include "io/thread/thread_priority.h"
+#include "node/exit_timer.h"
 #include "node/logging.h"
 #include "node/node.h"
 #include "node/spare_check.h"
@@ -41,6 +42,7 @@ void raise_descriptor_limit() {
 }
 
 void serve_until_stopped(Node& node, const sigset_t& signals) {
+  const ExitTimer exit_timer;  // Starts when this function returns or throws.
   std::string last_refusal;
   nlohmann::json self;  // As of the approval, because a withdrawn node has no routers.
   const auto is_spare = [&](SpareCheckStage stage) {

@@ -1,15 +1,14 @@
-"""An open bug of rollbacks; journal/bugs/closing-2-node-added-during-a-rollback.md describes it."""
+"""Rollbacks of a node that was added during an unfinished upgrade or rollback."""
 
 from pathlib import Path
 
-import pytest
 from local_cluster import LocalCluster
 from test_upgrade import NO_SETTLING, copy_as_another_build, get_field
 from test_upgrade_crashes import make_restart_command
 
 
 def test_a_rollback_restores_a_node_that_was_added_during_an_unfinished_rollback(
-    cluster: LocalCluster, tmp_path: Path, request: pytest.FixtureRequest
+    cluster: LocalCluster, tmp_path: Path
 ) -> None:
     expected_builds = set(get_field(cluster, "build").values())
     install_command = f"""ln -sf '{get_field(cluster, "binary")["filter-1"]}' run/"$SEAWALL_NODE".binary"""
@@ -26,6 +25,4 @@ def test_a_rollback_restores_a_node_that_was_added_during_an_unfinished_rollback
     builds = get_field(cluster, "build")
     assert {build for name, build in builds.items() if name != "filter-3"} == expected_builds
 
-    reason = "an added node does not inherit the target of an unfinished rollback"
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason))
     assert builds["filter-3"] in expected_builds

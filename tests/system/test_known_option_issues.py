@@ -10,10 +10,6 @@ from test_known_maintenance_issues import pause_thread
 from test_upgrade import NO_SETTLING, copy_as_another_build, get_field
 
 
-def expect_failure(request: pytest.FixtureRequest, reason: str) -> None:
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason))
-
-
 def test_an_empty_name_removes_the_name_of_a_server(cluster: LocalCluster) -> None:
     arguments = ("rules", "add-server", "198.51.100.66", "udp/2")
     cluster.run(*arguments, "--name", "first-customer")
@@ -50,13 +46,13 @@ def test_an_empty_value_after_an_equals_sign_does_not_consume_dry_run(cluster: L
     assert active_rules == expected_rules
 
 
-def test_a_voter_whose_history_thread_hangs_exits(cluster: LocalCluster, request: pytest.FixtureRequest) -> None:
+@pytest.mark.parametrize("thread_name", ["history", "disk-files"])
+def test_a_voter_whose_history_thread_hangs_exits(cluster: LocalCluster, thread_name: str) -> None:
     pid = cluster.get_nodes()["tracker-2"]["pid"]
-    with pause_thread(pid, "history") as tracer:
+    with pause_thread(pid, thread_name) as tracer:
         os.kill(pid, signal.SIGINT)
         tracer.join(15)  # The stop timeout of `up`.
         has_exited = not tracer.is_alive()
     cluster.wait_until_ready()
 
-    expect_failure(request, "a stop joins the history thread without a timeout")
     assert has_exited

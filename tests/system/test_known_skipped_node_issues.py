@@ -1,16 +1,15 @@
-"""An open bug of rollbacks; journal/bugs/closing-1-skipped-node-returns-upgraded.md describes it."""
+"""Rollbacks of a node that was skipped, and then got the new build outside the upgrade."""
 
 import os
 import signal
 from pathlib import Path
 
-import pytest
 from local_cluster import LocalCluster, pause_process, wait_until
 from test_upgrade import NO_SETTLING, copy_as_another_build, get_field
 
 
 def test_a_rollback_restores_a_skipped_node_that_returned_with_the_new_build(
-    cluster: LocalCluster, tmp_path: Path, request: pytest.FixtureRequest
+    cluster: LocalCluster, tmp_path: Path
 ) -> None:
     expected_builds = get_field(cluster, "build")
     binary = copy_as_another_build(tmp_path / "new")
@@ -29,6 +28,4 @@ def test_a_rollback_restores_a_skipped_node_that_returned_with_the_new_build(
     cluster.run("upgrade", "--rollback", *NO_SETTLING)
     builds = get_field(cluster, "build")
 
-    reason = "--resume records the target build as the previous build of a skipped node"
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason))
     assert builds == expected_builds

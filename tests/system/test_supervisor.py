@@ -57,3 +57,19 @@ def test_up_starts_no_node_of_another_machine_under_nonlocal_bind(tmp_path: Path
         finally:
             supervisor.terminate()
     assert [path.stem for path in directory.glob("run/*.log")] == ["tracker-2"]
+
+
+def test_up_stops_a_starting_node_although_it_inherited_an_ignored_sigint(create_cluster, tmp_path: Path) -> None:
+    cluster = create_cluster("--filters", 2)
+    program, marker = tmp_path / "slow-start", tmp_path / "started"
+    program.write_text(f"#!/bin/sh\n: > '{marker}'\nexec sleep 300\n")
+    program.chmod(0o755)
+    (cluster.directory / "run").mkdir(exist_ok=True)
+    (cluster.directory / "run/binary").symlink_to(program)
+    previous_handler = signal.signal(signal.SIGINT, signal.SIG_IGN)
+    try:
+        cluster.start_supervisor()
+    finally:
+        signal.signal(signal.SIGINT, previous_handler)
+    wait_until(marker.exists)
+    cluster.stop()  # Requires exit code 0, so no node was killed.

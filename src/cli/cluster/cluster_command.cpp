@@ -247,7 +247,7 @@ class ClusterEditor {
     const NodeControl control(*current, secrets_);
     const auto status = control.find_status();
     defer_interruptions();
-    if (status) control.drain_node(/*is_forced=*/false, /*is_leaving=*/true);
+    if (status) control.drain_node(DrainOverride::kNone, /*is_leaving=*/true);
     try {
       write_file(text, change_roster);
     } catch (const Error&) {

@@ -29,7 +29,7 @@ void run_drain(const CommonOptions& common, const DrainOptions& options) {
     node.wait_until_ready(kReadyTimeout);
     fmt::print("{} is ready.\n", options.name);
   } else {
-    node.drain_node(options.is_forced);
+    node.drain_node(options.is_forced ? DrainOverride::kAll : DrainOverride::kNone);
     fmt::print("{0} is drained. It returns with `seawall drain {0} --resume`, or when it restarts.\n", options.name);
   }
 }

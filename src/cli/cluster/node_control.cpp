@@ -28,11 +28,14 @@ std::optional<nlohmann::json> NodeControl::find_status(bool must_authenticate) c
   }
 }
 
-void NodeControl::drain_node(bool is_forced, bool is_leaving) const {
+void NodeControl::drain_node(DrainOverride drain_override, bool is_leaving) const {
   const ProgressDisplay progress("draining " + client_.get_node_name());
   const Instant start = read_clock();
-  const nlohmann::json status =
-      client_.post_json("/v1/drain", {{"force", is_forced}, {"leave", is_leaving}}, kControlRequestTimeout);
+  const bool is_forced = drain_override == DrainOverride::kAll;
+  const nlohmann::json options{{"force", is_forced},
+                               {"ignore_insert_quorum", drain_override == DrainOverride::kInsertQuorum},
+                               {"leave", is_leaving}};
+  const nlohmann::json status = client_.post_json("/v1/drain", options, kControlRequestTimeout);
   if (is_forced || status.at("role") != "filter" || read_clock() - start < DrainController::kRouterTimeout) return;
   // A filter of release 0.1.0 also reports success when its wait for the routers has timed out.
   std::this_thread::sleep_for(DrainController::kQuietInterval);

@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "config/secrets.h"
 #include "io/http/admin_client.h"
+#include "node/drain_override.h"
 
 namespace seawall {
 
@@ -26,7 +27,7 @@ class NodeControl {
   std::optional<nlohmann::json> find_status(bool must_authenticate = false) const;
   /// Returns once the routers have moved.
   /// With `is_leaving`, the node then also leaves the membership.
-  void drain_node(bool is_forced = false, bool is_leaving = false) const;
+  void drain_node(DrainOverride drain_override = DrainOverride::kNone, bool is_leaving = false) const;
   void resume_node() const;
   /// Drains the node and makes its process exit.
   void stop_node(bool is_forced = false) const;

@@ -46,8 +46,9 @@ bool try_request(const NodeControl& control, const json& status, const std::func
 
 /// Drains the node, or its successor if it crashes meanwhile. Returns the status from before the drain, or nothing if
 /// no process answers.
-std::optional<json> drain_process(const NodeControl& control, std::optional<json> status, bool is_forced) {
-  for (int attempt_count = 1; status && !try_request(control, *status, [&] { control.drain_node(is_forced); });
+std::optional<json> drain_process(const NodeControl& control, std::optional<json> status,
+                                  DrainOverride drain_override) {
+  for (int attempt_count = 1; status && !try_request(control, *status, [&] { control.drain_node(drain_override); });
        ++attempt_count) {
     throw_if_interrupted();
     if (attempt_count == kDrainAttemptCountMax) {
@@ -88,11 +89,11 @@ std::optional<pid_t> find_node_process(const ClusterDirectory& directory, const 
 }  // namespace
 
 void NodeRestarter::restart_node(const NodeConfig& node, const NodeControl& control, const UpgradeStep& step,
-                                 bool is_forced) const {
+                                 DrainOverride drain_override) const {
   throw_if_interrupted();
   auto old_status = control.find_status(/*must_authenticate=*/true);
   try {
-    old_status = drain_process(control, std::move(old_status), is_forced);
+    old_status = drain_process(control, std::move(old_status), drain_override);
     throw_if_interrupted();
     print_progress(old_status ? "  drained; restarting" : "  unreachable; restarting");
     const Instant restart_instant = read_clock();

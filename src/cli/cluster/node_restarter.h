@@ -14,7 +14,8 @@ class NodeRestarter {
 
   /// Drains the node, and returns once a new process of the step's build answers. Otherwise it throws an Error, after
   /// it has returned the old process to service.
-  void restart_node(const NodeConfig& node, const NodeControl& control, const UpgradeStep& step, bool is_forced) const;
+  void restart_node(const NodeConfig& node, const NodeControl& control, const UpgradeStep& step,
+                    DrainOverride drain_override) const;
 
  private:
   void run_restart_command(const NodeConfig& node, const std::string& state) const;

@@ -80,6 +80,14 @@ bool is_spare_stalled_voter(const json& nodes, const json& node) {
          std::ranges::count_if(nodes, is_other_voter) >= 2;
 }
 
+DrainOverride choose_drain_override(const UpgradePolicy& policy, const UpgradePlan& plan, const json& nodes,
+                                    const json& node) {
+  if (plan.is_rollback && is_spare_stalled_voter(nodes, node)) return DrainOverride::kAll;
+  if (!policy.is_forced) return DrainOverride::kNone;
+  if (needs_force(nodes, node)) return DrainOverride::kAll;
+  return is_needed_for_inserts(nodes, node, policy.roster_counts) ? DrainOverride::kInsertQuorum : DrainOverride::kNone;
+}
+
 /// A node that has failed, or has lost a router in an earlier attempt, must get as many as the others of its role have.
 size_t count_expected_routers(const json& nodes, const UpgradeStep& step) {
   const json& node = get_status(nodes, step.name);
@@ -265,10 +273,7 @@ void RollingUpgrade::run_steps(UpgradePlan& plan, const json& initial_nodes) con
       require_no_new_crash(plan, nodes, crash_counts);
       require_readable_rules(step);
     }
-    const bool is_needed = needs_force(nodes, node) || is_needed_for_inserts(nodes, node, policy_.roster_counts);
-    const bool is_forced =
-        (policy_.is_forced && is_needed) || (plan.is_rollback && is_spare_stalled_voter(nodes, node));
-    start_step(plan, step, nodes, is_forced);
+    start_step(plan, step, nodes, choose_drain_override(policy_, plan, nodes, node));
     finish_step(plan, step);
   }
   const json final_nodes = require_healthy_cluster();
@@ -365,7 +370,7 @@ void RollingUpgrade::restore_failed_nodes(UpgradePlan& plan) const {
       // A node that was only slow to answer, or a drained filter, may still carry traffic.
       const bool may_forward =
           node.at("state") == "unreachable" || (node.at("role") == "filter" && node.at("is_draining"));
-      start_step(plan, step, nodes, /*is_forced=*/!may_forward);
+      start_step(plan, step, nodes, may_forward ? DrainOverride::kNone : DrainOverride::kAll);
       restarted.push_back(&step);
     }
   };
@@ -391,7 +396,7 @@ void RollingUpgrade::restore_failed_nodes(UpgradePlan& plan) const {
     if (!step.is_due() || !policy_.is_forced) continue;
     const json nodes = run_with_progress("asking the nodes", [&] { return fetch_nodes(); });
     if (!cannot_read_rules(get_status(nodes, step.name))) continue;
-    start_step(plan, step, nodes, /*is_forced=*/true);
+    start_step(plan, step, nodes, DrainOverride::kAll);
     finish_step(plan, step);
   }
 }
@@ -407,7 +412,8 @@ bool RollingUpgrade::wait_for_quorum(Duration timeout) const {
   }
 }
 
-void RollingUpgrade::start_step(UpgradePlan& plan, UpgradeStep& step, const json& nodes, bool is_forced) const {
+void RollingUpgrade::start_step(UpgradePlan& plan, UpgradeStep& step, const json& nodes,
+                                DrainOverride drain_override) const {
   print_progress(fmt::format("[{}/{}] {}", &step - plan.steps.data() + 1, plan.steps.size(), step.name));
   step.router_count = count_expected_routers(nodes, step);
   step.state = StepState::kStarted;
@@ -415,7 +421,7 @@ void RollingUpgrade::start_step(UpgradePlan& plan, UpgradeStep& step, const json
   save_upgrade_plan(get_plan_path(), plan);
   const NodeConfig& node = cluster_.get_node(step.name);
   NodeRestarter(directory_, plan.restart_command, policy_.ready_timeout)
-      .restart_node(node, {node, secrets_}, step, is_forced);
+      .restart_node(node, {node, secrets_}, step, drain_override);
 }
 
 void RollingUpgrade::finish_step(UpgradePlan& plan, UpgradeStep& step) const {
@@ -428,6 +434,7 @@ void RollingUpgrade::finish_step(UpgradePlan& plan, UpgradeStep& step) const {
     throw Error("{} exited soon after it became ready; read its log", step.name);
   }
   step.state = StepState::kDone;
+  infer_previous_builds(plan, json::array({status}));
   save_upgrade_plan(get_plan_path(), plan);
 }
 

@@ -11,8 +11,8 @@ struct UpgradePolicy {
   Duration ready_timeout = kReadyTimeout;
   /// How long it must then stay ready before the next node is drained.
   Duration settle_time = std::chrono::seconds{1};
-  /// Drains a filter even if no other is ready, a voter even if no two others are, and either even if the insert quorum
-  /// needs it.
+  /// Drains a filter even if no other is ready, a voter even if no two others are, and stops either even if the insert
+  /// quorum needs it.
   bool is_forced = false;
   /// Includes the skipped nodes.
   replication::NodeCounts roster_counts;
@@ -55,7 +55,8 @@ class RollingUpgrade {
   void restore_failed_nodes(UpgradePlan& plan) const;
   bool wait_for_quorum(Duration timeout) const;
   /// `nodes` is the current status of the cluster.
-  void start_step(UpgradePlan& plan, UpgradeStep& step, const nlohmann::json& nodes, bool is_forced) const;
+  void start_step(UpgradePlan& plan, UpgradeStep& step, const nlohmann::json& nodes,
+                  DrainOverride drain_override) const;
   void finish_step(UpgradePlan& plan, UpgradeStep& step) const;
 
   ClusterDirectory directory_;

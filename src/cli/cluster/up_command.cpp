@@ -158,6 +158,8 @@ class Supervisor {
     if (pid == 0) {
       setpgid(0, 0);  // Ctrl-C reaches only the supervisor.
       prctl(PR_SET_PDEATHSIG, SIGINT);
+      // A script's background job ignores SIGINT. A starting node would inherit that, and miss the stop of the cluster.
+      std::ignore = std::signal(SIGINT, SIG_DFL);
       pthread_sigmask(SIG_UNBLOCK, &signals_, nullptr);
       dup2(log.get(), STDOUT_FILENO);
       dup2(log.get(), STDERR_FILENO);

@@ -10,6 +10,7 @@
 #include "cli/common/command.h"
 #include "cli/common/interruption.h"
 #include "cli/common/progress.h"
+#include "io/http/cluster_status.h"
 
 namespace seawall {
 namespace {
@@ -42,7 +43,19 @@ ClusterConfig omit_nodes(ClusterConfig cluster, const std::vector<std::string>& 
   return cluster;
 }
 
-UpgradePlan choose_plan(const UpgradeOptions& options, const RollingUpgrade& upgrade,
+/// Returns the builds of the nodes `names`, with an empty one for a node that does not answer.
+std::map<std::string, std::string> fetch_builds(const CommonOptions& common, const std::vector<std::string>& names) {
+  if (names.empty()) return {};
+  ClusterConfig cluster = common.load_config();
+  std::erase_if(cluster.nodes, [&](const NodeConfig& node) { return std::ranges::count(names, node.name) == 0; });
+  const ProgressDisplay progress("asking the skipped nodes");
+  const nlohmann::json status = fetch_cluster_status(cluster, common.load_secrets(), kStatusTimeout);
+  std::map<std::string, std::string> builds;
+  for (const nlohmann::json& node : status.at("nodes")) builds[node.at("name")] = node.value("build", "");
+  return builds;
+}
+
+UpgradePlan choose_plan(const CommonOptions& common, const UpgradeOptions& options, const RollingUpgrade& upgrade,
                         std::optional<UpgradePlan> saved) {
   if (!options.is_resuming && !options.is_rollback) {
     upgrade.require_spare_nodes();
@@ -50,7 +63,7 @@ UpgradePlan choose_plan(const UpgradeOptions& options, const RollingUpgrade& upg
     UpgradePlan plan = make_upgrade_plan(upgrade.require_healthy_cluster(), binary, options.restart_command);
     upgrade.require_restart_method(plan);
     upgrade.require_readable_rules(plan.steps.front());
-    plan.skipped_names = options.skipped_names;
+    plan.skipped_builds = fetch_builds(common, options.skipped_names);
     if (saved) inherit_previous_builds(plan, *saved);
     return plan;
   }
@@ -92,7 +105,7 @@ void run_upgrade(const CommonOptions& common, const UpgradeOptions& options) {
   const FileDescriptor lock = try_lock_file(run_directory / "upgrade.lock");
   if (!lock) throw Error("another `seawall upgrade` is running in this directory; wait until it ends");
 
-  UpgradePlan plan = choose_plan(options, upgrade, load_upgrade_plan(upgrade.get_plan_path()));
+  UpgradePlan plan = choose_plan(common, options, upgrade, load_upgrade_plan(upgrade.get_plan_path()));
   if (options.is_rollback && !options.binary.empty()) {
     set_target_binary(plan, resolve_binary(options.binary));
     upgrade.require_suitable_binary(plan);  // A refused program must not replace the saved target.

@@ -16,8 +16,9 @@ NLOHMANN_JSON_SERIALIZE_ENUM(StepState, {{StepState::kPending, "pending"},
                                          {StepState::kDone, "done"},
                                          {StepState::kSkipped, "skipped"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UpgradeStep, name, binary, build, previous_binary, previous_build, state,
-                                   router_count, rule_format, previous_rule_format, initial_build)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UpgradePlan, restart_command, is_rollback, steps, is_final_check_due, skipped_names)
+                                   router_count, rule_format, previous_rule_format, initial_build,
+                                   is_previous_build_assumed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UpgradePlan, restart_command, is_rollback, steps, is_final_check_due, skipped_builds)
 // NOLINTEND
 
 namespace {
@@ -47,26 +48,66 @@ const UpgradeStep* find_upgraded_step(const UpgradePlan& plan, const nlohmann::j
   return nullptr;
 }
 
+bool is_untouched(const UpgradeStep& step) {
+  return step.state == StepState::kPending && step.initial_build == step.previous_build;
+}
+
+void copy_previous_build(const UpgradeStep& source, UpgradeStep& step) {
+  step.previous_binary = source.previous_binary;
+  step.previous_build = source.previous_build;
+  step.previous_rule_format = source.previous_rule_format;
+  step.is_previous_build_assumed = source.is_previous_build_assumed;
+}
+
+/// Returns whether `plan` skipped the node `name` while it ran `build`. For a node that did not answer, it suffices
+/// that another node ran `build`.
+bool was_skipped_with_build(const UpgradePlan& plan, const std::string& name, const std::string& build) {
+  const auto skipped = plan.skipped_builds.find(name);
+  if (skipped == plan.skipped_builds.end()) return false;
+  if (!skipped->second.empty()) return skipped->second == build;
+  return std::ranges::any_of(plan.steps, [&](const UpgradeStep& step) {
+    return step.previous_build == build && !step.is_previous_build_assumed;
+  });
+}
+
 /// A node that was added or left out gets the target of the others. A rollback restarts it unless it reports that
 /// build; an unreachable node reports none.
-UpgradeStep make_missing_step(const UpgradePlan& plan, const nlohmann::json& nodes, const nlohmann::json& node) {
+UpgradeStep make_missing_step(const UpgradePlan& plan, const nlohmann::json& node) {
   const UpgradeStep& other = plan.steps.at(0);
-  const bool is_restored = plan.is_rollback && node.value("build", "") == other.build;
-  const UpgradeStep* origin = &other;
-  if (node.contains("build")) {
-    // A node that was added with an upgraded node's build must return to the same build as that node.
-    const bool was_skipped = std::ranges::count(plan.skipped_names, node.at("name").get<std::string>()) != 0;
-    origin = was_skipped ? nullptr : find_upgraded_step(plan, nodes, node.at("build"));
+  const std::string build = node.value("build", "");
+  UpgradeStep step{.name = node.at("name"),
+                   .binary = other.binary,
+                   .build = other.build,
+                   .previous_binary = node.value("binary", other.previous_binary),
+                   .previous_build = build,
+                   .state = plan.is_rollback && build == other.build ? StepState::kDone : StepState::kPending,
+                   .rule_format = other.rule_format,
+                   .previous_rule_format = get_rule_format(node),
+                   .initial_build = node.value("build", other.initial_build),
+                   .is_previous_build_assumed = !was_skipped_with_build(plan, node.at("name"), build)};
+  if (build.empty() || plan.is_rollback) copy_previous_build(other, step);
+  return step;
+}
+
+void add_missing_steps(UpgradePlan& plan, const nlohmann::json& nodes) {
+  for (const nlohmann::json& node : nodes) {
+    if (std::ranges::count(plan.steps, node.at("name").get<std::string>(), &UpgradeStep::name) == 0) {
+      plan.steps.push_back(make_missing_step(plan, node));
+    }
   }
-  return {.name = node.at("name"),
-          .binary = other.binary,
-          .build = other.build,
-          .previous_binary = origin != nullptr ? origin->previous_binary : node.value("binary", other.previous_binary),
-          .previous_build = origin != nullptr ? origin->previous_build : node.value("build", ""),
-          .state = is_restored ? StepState::kDone : StepState::kPending,
-          .rule_format = other.rule_format,
-          .previous_rule_format = origin != nullptr ? origin->previous_rule_format : get_rule_format(node),
-          .initial_build = node.value("build", other.initial_build)};
+  infer_previous_builds(plan, nodes);
+}
+
+/// Returns the fields of the cluster status that make_upgrade_plan has recorded in `plan`.
+nlohmann::json list_initial_nodes(const UpgradePlan& plan) {
+  auto nodes = nlohmann::json::array();
+  for (const UpgradeStep& step : plan.steps) {
+    nodes.push_back({{"name", step.name},
+                     {"binary", step.previous_binary},
+                     {"build", step.previous_build},
+                     {"rule_format", step.previous_rule_format}});
+  }
+  return nodes;
 }
 
 /// Returns the part of an upgrade that the unfinished `rollback` has not undone, given the builds in the new `plan`.
@@ -132,25 +173,28 @@ void set_target_binary(UpgradePlan& plan, const std::string& binary) {
   }
 }
 
-void inherit_previous_builds(UpgradePlan& plan, const UpgradePlan& saved) {
+void inherit_previous_builds(UpgradePlan& plan, UpgradePlan saved) {
   const auto is_unfinished = [&](const UpgradeStep& step) {
     return step.is_due() && std::ranges::count(plan.steps, step.name, &UpgradeStep::name) != 0;
   };
   if (!saved.is_final_check_due && std::ranges::none_of(saved.steps, is_unfinished)) return;
+  add_missing_steps(saved, list_initial_nodes(plan));
+  for (auto& [name, build] : plan.skipped_builds) {
+    if (saved.skipped_builds.contains(name)) build = saved.skipped_builds.at(name);
+  }
   const bool is_retry = plan.restart_command == saved.restart_command;
   const std::vector<UpgradeStep> earlier_steps = saved.is_rollback ? list_unrestored_steps(plan, saved) : saved.steps;
   for (UpgradeStep& step : plan.steps) {
     const auto earlier = std::ranges::find(earlier_steps, step.name, &UpgradeStep::name);
-    if (earlier == earlier_steps.end() || earlier->state == StepState::kPending) continue;
-    step.previous_binary = earlier->previous_binary;
-    step.previous_build = earlier->previous_build;
-    step.previous_rule_format = earlier->previous_rule_format;
+    if (earlier == earlier_steps.end()) continue;
+    step.is_previous_build_assumed = earlier->is_previous_build_assumed;
+    if (is_untouched(*earlier)) continue;
+    copy_previous_build(*earlier, step);
     if (is_retry && !earlier->initial_build.empty()) step.initial_build = earlier->initial_build;
     step.state = StepState::kStarted;
   }
   for (UpgradeStep step : earlier_steps) {
-    if (step.state == StepState::kPending || std::ranges::count(plan.steps, step.name, &UpgradeStep::name) != 0)
-      continue;
+    if (is_untouched(step) || std::ranges::count(plan.steps, step.name, &UpgradeStep::name) != 0) continue;
     step.binary = plan.steps.front().binary;
     step.build = plan.steps.front().build;
     step.rule_format = plan.steps.front().rule_format;
@@ -161,14 +205,22 @@ void inherit_previous_builds(UpgradePlan& plan, const UpgradePlan& saved) {
   }
 }
 
+void infer_previous_builds(UpgradePlan& plan, const nlohmann::json& nodes) {
+  for (UpgradeStep& step : plan.steps) {
+    if (!step.is_previous_build_assumed) continue;
+    if (const UpgradeStep* other = find_upgraded_step(plan, nodes, step.previous_build))
+      copy_previous_build(*other, step);
+  }
+}
+
 void reconcile_plan(UpgradePlan& plan, const nlohmann::json& nodes) {
   for (UpgradeStep& step : plan.steps) {
     const auto is_its_node = [&](const nlohmann::json& node) { return node.at("name") == step.name; };
     if (step.is_due() && std::ranges::none_of(nodes, is_its_node)) step.state = StepState::kSkipped;
   }
+  add_missing_steps(plan, nodes);
   for (const nlohmann::json& node : nodes) {
-    auto step = std::ranges::find(plan.steps, node.at("name").get<std::string>(), &UpgradeStep::name);
-    if (step == plan.steps.end()) step = plan.steps.insert(step, make_missing_step(plan, nodes, node));
+    const auto step = std::ranges::find(plan.steps, node.at("name").get<std::string>(), &UpgradeStep::name);
     if (step->initial_build.empty()) step->initial_build = node.value("build", step->previous_build);
     const bool has_other_build = !step->build.empty() && node.value("build", step->build) != step->build;
     if (step->state == StepState::kSkipped || (step->state == StepState::kDone && has_other_build)) {
@@ -205,9 +257,10 @@ std::optional<UpgradePlan> load_upgrade_plan(const std::filesystem::path& path) 
       step.emplace("rule_format", document.at("is_rollback") == true ? 1 : 0);
       step.emplace("previous_rule_format", 1);
       step.emplace("initial_build", step.value("previous_build", ""));
+      step.emplace("is_previous_build_assumed", false);
     }
     document.emplace("is_final_check_due", false);
-    document.emplace("skipped_names", nlohmann::json::array());
+    document.emplace("skipped_builds", nlohmann::json::object());
     return document.get<UpgradePlan>();
   } catch (const nlohmann::json::exception& error) {
     throw Error("{} is damaged ({}); remove it and start a new upgrade", path.string(), error.what());

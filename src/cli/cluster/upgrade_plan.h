@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
@@ -28,6 +29,8 @@ struct UpgradeStep {
   /// The build before the plan's restart command first ran. An inherited `previous_build` can be older.
   /// Empty while the plan has skipped the node from its start.
   std::string initial_build;
+  /// `previous_build` was read after the upgrade began, so it may be the new build; see infer_previous_builds.
+  bool is_previous_build_assumed = false;
 
   bool is_due() const { return state == StepState::kPending || state == StepState::kStarted; }
 };
@@ -40,8 +43,8 @@ struct UpgradePlan {
   std::vector<UpgradeStep> steps;
   /// The plan has begun, and the check of all nodes after its last step has not passed yet.
   bool is_final_check_due = false;
-  /// The nodes that `--skip` left out when the plan was made. They did not get their build from this upgrade.
-  std::vector<std::string> skipped_names;
+  /// By name, the build of each node that `--skip` left out when the plan was made; empty if it did not answer.
+  std::map<std::string, std::string> skipped_builds;
 
   /// Returns whether every step is done or skipped.
   bool is_finished() const;
@@ -60,7 +63,11 @@ void set_target_binary(UpgradePlan& plan, const std::string& binary);
 /// With an equal restart command it is a retry, and inherits the initial builds too.
 /// A node that `saved` has touched and `plan` omits gets a skipped step.
 /// If `saved` is an unfinished rollback that left different builds, its targets become the previous builds.
-void inherit_previous_builds(UpgradePlan& plan, const UpgradePlan& saved);
+void inherit_previous_builds(UpgradePlan& plan, UpgradePlan saved);
+
+/// If the upgrade takes another node to the assumed previous build of a step, that step gets that node's previous
+/// build instead. `nodes` holds the status of any of the nodes.
+void infer_previous_builds(UpgradePlan& plan, const nlohmann::json& nodes);
 
 /// Makes `plan` cover exactly the `nodes` of a cluster status: it skips the steps of other nodes, adds the missing
 /// ones, and repeats those whose node reports another build than the step's.

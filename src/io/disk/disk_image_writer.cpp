@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cstdlib>
 #include <utility>
 
 #include "io/clock.h"
@@ -27,18 +26,6 @@ DiskImageWriter::DiskImageWriter(const storage::DataDirectory& directory, size_t
       on_failure_(on_failure),
       store_(directory, on_failure),
       thread_([this](const std::stop_token& stop_token) { run_loop(stop_token); }) {}
-
-DiskImageWriter::~DiskImageWriter() {
-  constexpr std::chrono::seconds kExitTimeout{2};
-  constexpr std::chrono::milliseconds kExitPollInterval{100};
-  for (int64_t poll_count = 0; poll_count < kExitTimeout / kExitPollInterval; ++poll_count) {
-    if (pending_sync_count_ == 0) return;
-    std::this_thread::sleep_for(kExitPollInterval);
-  }
-  spdlog::error("the disk-image thread has not synced the image, so the process exits without a clean stop");
-  std::this_thread::sleep_for(kExitPollInterval);  // The log is asynchronous, and a flush could block.
-  std::_Exit(EXIT_FAILURE);
-}
 
 void DiskImageWriter::append_to_image(ImageId image, replication::SharedBytes record) {
   const auto [entry, is_new] = has_overflowed_.try_emplace(image, false);
@@ -68,7 +55,6 @@ void DiskImageWriter::close_image(ImageId image) {
 std::future<void> DiskImageWriter::request_sync() {
   auto synced = std::make_unique<std::promise<void>>();
   std::future<void> future = synced->get_future();
-  ++pending_sync_count_;
   enqueue_operation({.kind = OperationKind::kSync, .synced = std::move(synced)});
   wake_condition_.notify_one();
   return future;
@@ -121,7 +107,6 @@ void DiskImageWriter::execute_queue() {
         break;
       case OperationKind::kSync:
         store_.sync_images();
-        --pending_sync_count_;
         operation.synced->set_value();
         break;
     }

@@ -21,11 +21,6 @@ class DiskImageWriter {
   /// `on_failure` runs on the writer's thread or inside append_to_image, so it must only post its work.
   DiskImageWriter(const storage::DataDirectory& directory, size_t queued_bytes_max,
                   const storage::ImageStore::FailureHandler& on_failure);
-  /// Ends the process with exit code 1 if a request_sync that the caller has abandoned is still pending after 2 s,
-  /// because a thread that the disk blocks cannot be joined or cancelled.
-  ~DiskImageWriter();
-  DiskImageWriter(const DiskImageWriter&) = delete;
-  DiskImageWriter& operator=(const DiskImageWriter&) = delete;
 
   // The methods of replication::Environment. One thread calls them, and they never wait for the disk.
   void append_to_image(ImageId image, replication::SharedBytes record);
@@ -58,7 +53,6 @@ class DiskImageWriter {
 
   std::atomic<size_t> queued_bytes_ = 0;
   std::atomic<uint64_t> sync_count_ = 0;
-  std::atomic<size_t> pending_sync_count_ = 0;
   std::mutex mutex_;
   std::condition_variable_any wake_condition_;
   std::vector<Operation> queue_;

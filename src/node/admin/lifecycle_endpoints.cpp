@@ -15,7 +15,10 @@ void drain_node(Node& node, const HttpRequest& request) {
   request.refuse_unknown_parameters({});
   const nlohmann::json options = request.body.empty() ? nlohmann::json::object() : request.parse_json();
   const bool is_leaving = options.value("leave", false);
-  require_success(node.get_drain_controller().drain_node(options.value("force", false)));
+  DrainOverride drain_override = DrainOverride::kNone;
+  if (options.value("ignore_insert_quorum", false)) drain_override = DrainOverride::kInsertQuorum;
+  if (options.value("force", false)) drain_override = DrainOverride::kAll;
+  require_success(node.get_drain_controller().drain_node(drain_override));
   if (is_leaving) node.get_drain_controller().prepare_removal();
 }
 

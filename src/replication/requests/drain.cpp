@@ -22,7 +22,9 @@ void Drain::start(RequestId request, bool is_forced, bool is_stop) {
     return begin_draining(request);
   }
   client_.start(request::Drain{peers_.get_local_id(), is_stop}, 2 * kReplacementTimeout,
-                [this, request, is_stop, cancel_count = cancel_count_](const RequestResult& result) {
+                [this, request, is_stop, cancel_count = cancel_count_](const RequestResult& response) {
+                  const RequestResult result =
+                      is_stop && cancel_count == cancel_count_ ? decide_stop(response) : response;
                   if (result.outcome == RequestOutcome::kRefused) set_stopping(false);
                   if (result.outcome != RequestOutcome::kSucceeded) {
                     environment_.complete_request(request, result);
@@ -33,6 +35,16 @@ void Drain::start(RequestId request, bool is_forced, bool is_stop) {
                     begin_draining(request, result.message);
                   }
                 });
+}
+
+RequestResult Drain::decide_stop(const RequestResult& response) {
+  const bool lacks_insert_quorum = response.message.find(kNoInsertQuorumText) != std::string::npos;
+  if (response.outcome == RequestOutcome::kRefused) {
+    if (lacks_insert_quorum) quorum_refusal_ = response;
+    return response;
+  }
+  if (response.outcome == RequestOutcome::kSucceeded && !lacks_insert_quorum) quorum_refusal_.reset();
+  return quorum_refusal_.value_or(response);
 }
 
 void Drain::announce_shutdown(RequestId request) {
@@ -79,6 +91,7 @@ void Drain::finish(RequestId request) {
 
 void Drain::cancel() {
   ++cancel_count_;
+  quorum_refusal_.reset();
   local_.summary.is_draining = false;
   local_.summary.stop_kind.reset();
   local_.is_standby = false;

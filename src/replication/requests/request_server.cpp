@@ -1,5 +1,7 @@
 #include "replication/requests/request_server.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "replication/requests/roster_changes.h"
@@ -74,13 +76,20 @@ std::optional<RequestResult> RequestServer::evaluate(Job& job, std::vector<Recor
 std::optional<RequestResult> RequestServer::evaluate_drain(const Job& job) {
   const NodeSet stopping_nodes = find_stopping_nodes();
   std::optional<std::string> refusal = check_drain(peers_, job.source, stopping_nodes);
+  std::string warning = describe_quorum_loss(peers_, job.source, stopping_nodes);
   if (!refusal && std::get<request::Drain>(job.request.operation).is_stop.value_or(false)) {
     refusal = check_stop(peers_, job.source, stopping_nodes);
+    const NodeCounts reachable = peers_.count_nodes([this](NodeId node) { return peers_.is_reachable(node); });
+    // A site that already lacks the insert quorum must be able to restart its nodes.
+    if (refusal && !peers_.get_quorums().is_insert_quorum(reachable)) {
+      refusal.reset();
+      warning += fmt::format("{}the reachable nodes are already {}", warning.empty() ? "" : "; ", kNoInsertQuorumText);
+    }
   }
   const bool must_wait = refusal || has_only_new_replacements(peers_, job.source, stopping_nodes);
   if (must_wait && !clock_.poll_timer(job.start_time, kReplacementTimeout)) return std::nullopt;
   if (refusal) return make_result(std::move(refusal));
-  return RequestResult{RequestOutcome::kSucceeded, describe_quorum_loss(peers_, job.source, stopping_nodes)};
+  return RequestResult{RequestOutcome::kSucceeded, std::move(warning)};
 }
 
 std::optional<RequestResult> RequestServer::evaluate_abandonment(const Job& job, const NodeSet& nodes,

@@ -107,19 +107,17 @@ std::optional<std::string> check_drain(const PeerTable& peers, NodeId node, cons
 
 std::optional<std::string> check_stop(const PeerTable& peers, NodeId node, const NodeSet& stopping_nodes) {
   if (!peers.is_voter(node) && !peers.is_filter(node)) return std::nullopt;
-  const NodeCounts reachable = peers.count_nodes([&](NodeId other) { return peers.is_reachable(other); });
   const NodeCounts remaining = peers.count_nodes([&](NodeId other) {
     const Peer& peer = peers.get_peer(other);
     return other != node && !stopping_nodes.test(other) && peers.is_reachable(other) && peer.summary.is_current &&
            !peer.summary.stop_kind;
   });
-  const Quorums quorums = peers.get_quorums();
-  if (quorums.is_insert_quorum(remaining) || !quorums.is_insert_quorum(reachable)) return std::nullopt;
+  if (peers.get_quorums().is_insert_quorum(remaining)) return std::nullopt;
   return fmt::format(
-      "stopping {} would leave {} of {} voters and {} of {} filters, too few to establish sessions; wait until all "
-      "voters or half of the filters run without it",
+      "stopping {} would leave {} of {} voters and {} of {} filters, {}; wait until all voters or half of the filters "
+      "run without it",
       peers.get_roster().get_name(node), remaining.voter_count, peers.get_voters().size(), remaining.filter_count,
-      peers.get_filters().size());
+      peers.get_filters().size(), kNoInsertQuorumText);
 }
 
 std::string describe_quorum_loss(const PeerTable& peers, NodeId node, const NodeSet& stopping_nodes) {

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "replication/core/peer_table.h"
 
@@ -19,8 +20,10 @@ inline constexpr Duration kReplacementTimeout = std::chrono::seconds(2);
 /// Requires a quorum and a ready filter without `node`, and a replacement at each router that has a session with it.
 /// `stopping_nodes` were allowed to stop, though they may not say so yet.
 std::optional<std::string> check_drain(const PeerTable& peers, NodeId node, const NodeSet& stopping_nodes);
-/// Requires an insert quorum without `node` and the other stopping nodes, unless the reachable nodes already lack one.
+/// Requires an insert quorum without `node` and the other stopping nodes.
 std::optional<std::string> check_stop(const PeerTable& peers, NodeId node, const NodeSet& stopping_nodes);
+/// Identifies the message of check_stop in a response. Drain reads it, so it is part of the wire format.
+inline constexpr std::string_view kNoInsertQuorumText = "too few to establish sessions";
 /// Returns a warning if the nodes that remain after the stop of `node` lack the insert or the activation quorum, which
 /// check_drain does not require. Otherwise returns an empty string.
 std::string describe_quorum_loss(const PeerTable& peers, NodeId node, const NodeSet& stopping_nodes);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 
 namespace seawall {
@@ -33,6 +35,50 @@ TEST(UpgradePlanTest, SkippedNodeKeepsItsPreviousBuildAndGetsItsInitialBuildOnRe
   EXPECT_TRUE(plan.steps[1].is_due());
   EXPECT_EQ(plan.steps[1].previous_build, "a");
   EXPECT_EQ(plan.steps[1].initial_build, "b");
+}
+
+/// Returns the status of filter-1, filter-2 and so on, with one build for each character of `builds`.
+nlohmann::json make_nodes(std::string_view builds) {
+  auto nodes = nlohmann::json::array();
+  for (const char character : builds) {
+    const std::string build(1, character);
+    const std::string name = "filter-" + std::to_string(nodes.size() + 1);
+    nodes.push_back({{"name", name}, {"role", "filter"}, {"binary", "/" + build}, {"build", build}});
+  }
+  return nodes;
+}
+
+/// Returns the targets of a rollback of `plan`, in the format of make_nodes.
+std::string list_rollback_builds(const UpgradePlan& plan) {
+  std::vector<UpgradeStep> steps = make_rollback_plan(plan, "restore").steps;
+  std::ranges::sort(steps, {}, &UpgradeStep::name);
+  std::string builds;
+  for (const UpgradeStep& step : steps) builds += step.build;
+  return builds;
+}
+
+TEST(UpgradePlanTest, SkippedNodeReturnsToItsBuildFromBeforeTheUpgrade) {
+  // The builds: of the others at the start, of filter-3 at the start, of all at the resume, of all after a rollback.
+  const std::vector<std::array<std::string, 4>> cases{{"aa", "", "bbb", "aaa"},  {"aa", "", "aab", "aaa"},
+                                                      {"aa", "a", "bbb", "aaa"}, {"aa", "b", "bbb", "aab"},
+                                                      {"ab", "", "bbb", "abb"},  {"aa", "", "bbz", "aaz"}};
+  for (const auto& [initial_builds, skipped_build, resumed_builds, expected_builds] : cases) {
+    UpgradePlan plan = make_upgrade_plan(make_nodes(initial_builds), "", "install b");
+    plan.skipped_builds["filter-3"] = skipped_build;
+    reconcile_plan(plan, make_nodes(resumed_builds));
+    infer_previous_builds(plan, make_nodes("b"));
+    EXPECT_EQ(list_rollback_builds(plan), expected_builds) << skipped_build << ' ' << resumed_builds;
+  }
+}
+
+TEST(UpgradePlanTest, NodeThatWasAddedDuringAnUnfinishedPlanInheritsThePreviousBuild) {
+  UpgradePlan upgrade = make_upgrade_plan(make_nodes("aa"), "", "install b");
+  upgrade.steps.at(0).state = StepState::kDone;
+  for (const UpgradePlan& saved : {upgrade, make_rollback_plan(upgrade, "install a")}) {
+    UpgradePlan plan = make_upgrade_plan(make_nodes("bab"), "", "install c");
+    inherit_previous_builds(plan, saved);
+    EXPECT_EQ(list_rollback_builds(plan), "aaa") << saved.is_rollback;
+  }
 }
 
 }  // namespace
