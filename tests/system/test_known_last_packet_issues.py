@@ -1,0 +1,47 @@
+"""The history of a session whose last packet reached only a node that crashed before it could report it."""
+
+import json
+import os
+import signal
+import time
+from collections.abc import Callable
+from datetime import datetime
+
+import pytest
+from local_cluster import LocalCluster, pause_process, wait_until
+from probe_network import Network
+
+RULES = 'version = 1\n[timeouts]\ntcp = "4s"\n[[protected]]\nprefix = "198.51.100.0/24"\nservices = ["tcp/*"]\n'
+CLIENT_PORT = 5000
+
+
+def test_range_contains_a_last_packet_at_a_filter_that_crashes(
+    create_cluster: Callable[..., LocalCluster], request: pytest.FixtureRequest
+) -> None:
+    cluster = create_cluster("--filters", 2)
+    (cluster.directory / "rules.toml").write_text(RULES)
+    cluster.start()
+
+    def get_status() -> dict:
+        return json.loads(cluster.send_admin_request("filter-1", "GET", "/v1/status")[1])
+
+    network = Network(cluster)
+    network.establish_session(CLIENT_PORT)
+    nodes = cluster.get_nodes()
+    # `active_until` is at most 10 ticks ahead, and the session lasts for at least 16 more.
+    wait_until(lambda: get_status()["tick"] > nodes["filter-1"]["tick"] + 11)
+    backup_pids = [node["pid"] for node in nodes.values() if node["is_voter"] and not node["is_primary"]]
+    try:
+        for pid in backup_pids:
+            pause_process(pid)
+        wait_until(lambda: get_status()["lag_seconds"] > 3)
+        packet_time = time.time()
+        assert network.is_forwarded(nodes["filter-1"], CLIENT_PORT)
+        os.kill(nodes["filter-1"]["pid"], signal.SIGKILL)
+    finally:
+        for pid in backup_pids:
+            os.kill(pid, signal.SIGCONT)
+    cluster.wait_until_ready()
+    (session,) = wait_until(lambda: [row for row in cluster.run_json("sessions", "history")["sessions"] if row["end"]])
+    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=False, reason="a crash loses unreported hits"))
+    assert datetime.fromisoformat(session["last_activity_max"]).timestamp() - packet_time > -1
