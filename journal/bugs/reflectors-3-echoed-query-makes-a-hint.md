@@ -1,4 +1,4 @@
-# reflectors-3: a server's echo of a spoofed DNS query makes a hint (open)
+# reflectors-3: a server's echo of a spoofed DNS query makes a hint (fixed for floods)
 
 **Found by:** a model tester (reflectors). It is a regression of 932ea10, the fix of [datagrams-1](datagrams-1-reflector-ports-below-the-budget.md).
 Release 0.1.0 has neither hints nor a limit for reflector ports.
@@ -21,6 +21,16 @@ Without the hint, any reflection above the budget stops a server's look-ups from
 from an ordinary port. Real reflectors send replies, whose echo makes no hint.
 
 A tracker cannot compare the query with the inbound packet where it makes the hint, because the two directions may reach different trackers.
-Not tried: a filter could deny the hint's budget to inbound queries. The hint would still be made, and would cover other payloads.
+Two other designs were rejected. If a filter denied the hint's budget to inbound queries, the hint would still cover other payloads.
+If it ignored the hint of a flow that has sent a query, a forged query could suppress the reply to a real look-up.
 
-**Test:** `KnownEchoIssues.EchoOfASpoofedDnsQueryMakesNoHint` is expected to fail.
+**Fix:** Above about 85 attempts per second, a filter drops a DNS query from port 53 of an unknown address to another port of such a range.
+The server then has nothing to echo. In a rebuilt case, the flood that passed grew to 1,098 packets per second in 9 s without the fix, and stayed at about 70 with it.
+All 100 look-ups got their reply. A first version dropped the queries only above the budget, and kept the 627 flows that had passed until then.
+
+**Cost:** At that load, a DNS server at another port than 53 in such a range gets no queries from port 53 of unknown addresses. A service of a single port does.
+
+**Still open:** Below that load an echo makes a hint. Those packets would mostly pass without it.
+
+**Test:** `DnsQueryFromPort53.DoesNotReachANarrowRangeInAFlood` fails without the fix, and two more tests of that suite bound it.
+`KnownEchoIssues.EchoOfASpoofedDnsQueryMakesNoHint` is still expected to fail.

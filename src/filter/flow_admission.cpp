@@ -69,6 +69,14 @@ bool may_be_client_or_reply(const Candidate& candidate) {
          (packet.destination_port >= kEphemeralPortMin && ports.first != ports.last);
 }
 
+/// Returns whether a tracker would take the server's echo of the candidate for a look-up, and expect its reply.
+/// Peers of a protected DNS server are exempt.
+bool is_forged_look_up(const Candidate& candidate) {
+  const Packet& packet = *candidate.packet;
+  return packet.source_port != packet.destination_port &&
+         rules::is_dns_query_at_narrow_range(*candidate.service, packet.source_port, packet.get_payload());
+}
+
 Prerequisite get_prerequisite(const Candidate& candidate) {
   return is_new_udp_flow(candidate) ? candidate.service->profile->prerequisite : Prerequisite::kNone;
 }
@@ -367,6 +375,11 @@ bool FlowAdmission::restricts_invalid_packet(const Candidate& candidate) const {
 }
 
 Reason FlowAdmission::admit_restricted_packet(Candidate& candidate, Evidence evidence) {
+  // Its hint would let the flow pass outside the sixteenth. Weight 2 starts at about a sixteenth of the default budget.
+  if (is_forged_look_up(candidate) &&
+      (candidate.weight + int{candidate.is_weight_lowered} >= 2 || spender_.is_load_above_rate(candidate))) {
+    return Reason::kInvalidFirstPacket;
+  }
   const bool may_be_legitimate = has_reflector_port(*candidate.packet)
                                      ? !spender_.is_load_above_rate(candidate) && may_be_client_or_reply(candidate)
                                      : evidence != Evidence::kNone;

@@ -94,6 +94,7 @@ class FlowAdmission {
   bool restricts_invalid_packet(const Candidate& candidate) const;
   /// Charges the packet to a sixteenth of its budget. A running flow also gets the tokens that every rank leaves, and
   /// so does a possible client or reply from a reflector port while the load is below the budget.
+  /// A flood of DNS queries from port 53 to a narrow range gets no tokens.
   Reason admit_restricted_packet(Candidate& candidate, FlowCache::Evidence evidence);
   /// Returns whether the attempt passed without contention. Its provisional flow then has `flow_rank`.
   bool try_admit_unranked(Candidate& candidate, Rank flow_rank = Rank::kFirstAttempt);

@@ -29,21 +29,13 @@ Counter get_direction_counter(bool is_outbound) {
   return is_outbound ? Counter::kOutboundPackets : Counter::kInboundPackets;
 }
 
-/// Returns whether `payload` starts like a standard DNS query with one question (RFC 1035, section 4.1.1).
-bool is_dns_query(ByteView payload) {
-  constexpr uint32_t kOptionalFlags = 0x0130'0000;  // RD, AD and CD.
-  return payload.size() >= 10 && (load_big_endian_32(&payload[2]) & ~kOptionalFlags) == 1 &&
-         load_big_endian_32(&payload[6]) == 0;
-}
-
 /// Returns whether the protected end of a UDP flow is its client. A missing inbound packet would be no evidence of
 /// that, because the mirror may have lost it.
 bool is_client_socket(const SessionKey& key, const rules::CompiledService& service, ByteView payload) {
-  constexpr uint16_t kDnsPort = 53;
   if (!service.is_open) return true;
   if (rules::may_hold_client_sockets(service)) return rules::is_reflector_port(key.remote_port);
   // A game's answer to a reflected packet must make no hint, or that reflector would pass outside its sixteenth.
-  return key.remote_port == kDnsPort && service.ports.first != service.ports.last && is_dns_query(payload);
+  return rules::is_dns_query_at_narrow_range(service, key.remote_port, payload);
 }
 
 }  // namespace
