@@ -1,4 +1,4 @@
-# summaries-1: a resend marks new summaries as late (open)
+# summaries-1: a resend marks new summaries as late
 
 **Found by:** a model tester (summaries), with real processes. For short silences it is a regression of f9ba375, the fix of
 [quorums-5](quorums-5-short-cut-loses-summaries.md); a change of owners had the effect before. Release 0.1.0 does not resend.
@@ -17,9 +17,9 @@ Without the pauses all got a session, as they did with the pauses in release 0.1
 **Cause:** Resent and new summaries share the outboxes, and `TrackerWorker::flush_summaries` marks every datagram of a flush as late if any summary was resent.
 A late summary does not prove that two packets were 1 s apart. The flow gets its session from a later packet outside a resend.
 
-**Not fixed:** No fix was tried. The worker could flush its new summaries before it resends. `process_summaries` must then also confirm
-the timely summaries that precede a late datagram separately, which the test does not check.
+**Fix:** The worker flushes its new summaries before it resends, and the owner confirms the summaries that precede a late datagram separately.
+In a rebuilt case at 240,000 flows per second, 297 flows got a session before the fix and 400 with it. No format changes.
 
-**Test:** `KnownResendIssues.NewSummaryIsNotLateDuringAResend` is expected to fail.
+**Cost:** During a resend, up to one more datagram per owner and flush.
 
-**Why the change stays:** Without f9ba375, a short cut loses ordinary TCP and UDP handshakes too.
+**Test:** `SummaryResendTest.NewSummaryIsNotLateDuringAResend` covers the sender, and `LateDatagramAffectsOnlyItsOwnSummaries` the owner. Both fail without the fix.

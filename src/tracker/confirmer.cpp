@@ -36,8 +36,9 @@ void Confirmer::add_summaries(std::span<const FlowSummary> summaries, const rule
     evidence.add_summary(summary, is_late);
     const Proof proof = find_proof(summary, evidence, now);
     if (proof == Proof::kNone) return;
-    if (const auto confirmation = confirm_flow(summary, proof, evidence, rules, now)) {
+    if (auto confirmation = confirm_flow(summary, proof, evidence, rules, now)) {
       evidence.record_confirmation(proof);
+      confirmation->is_late = is_late;
       confirmations.push_back(*confirmation);
       ++counters_[get_proof_counter(proof)];
     }

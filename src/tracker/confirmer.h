@@ -19,6 +19,7 @@ struct Confirmation {
   uint8_t timeout_class = 0;
   bool is_adopted = false;  ///< Learned in observe mode, outside the quotas.
   Proof proof = Proof::kNone;
+  bool is_late = false;  ///< A late summary completed the proof.
 };
 
 struct ConfirmerOptions {

@@ -25,32 +25,48 @@ void SummaryLog::append_summaries(std::span<const FlowSummary> summaries, const 
 }
 
 void SummaryLog::start_replay(const OwnerSlotSet& slots, Instant now, Instant since) {
-  replay_since_ = is_replaying() ? std::min(replay_since_, since) : since;
-  replay_start_ = now;
-  newest_block_start_ =
-      block_count_ == 0 ? now : blocks_[(block_count_ - 1) % blocks_.size()].end_time - kBlockDurationMax;
-  replay_slots_ |= slots;
-  replay_block_count_ = block_count_;
+  if (block_count_ == 0) return;
+  Replay replay{slots, now, since, get_block(block_count_ - 1).end_time - kBlockDurationMax, block_count_};
+  for (Replay& running : replays_) {
+    if (since == Instant::min()) running.slots &= ~slots;
+    // A new owner that was silent may also have missed what the replay of the whole log has sent so far.
+    if (running.since == Instant::min() && (running.slots & slots).any()) {
+      replay.since = std::min(replay.since, get_block(running.block_count - 1).end_time);
+    }
+  }
+  std::erase_if(replays_, [](const Replay& running) { return running.slots.none(); });
+  if (replays_.size() == kReplayCountMax) {
+    replay.slots |= replays_.back().slots;
+    replay.since = std::min(replay.since, replays_.back().since);
+    replays_.pop_back();
+  }
+  replays_.push_back(replay);
   open_block_ = nullptr;  // Later entries go to the new owners anyway.
 }
 
 void SummaryLog::continue_replay(Instant now, Duration age_max, std::vector<FlowSummary>& summaries) {
-  const Duration elapsed = now - replay_start_;
-  const Instant oldest_due = newest_block_start_ - std::min(2 * elapsed, kUrgentDuration * 3 / 4 + elapsed / 2);
-  for (size_t count = 0; count < kBlocksPerCallMax; ++count, --replay_block_count_) {
-    const Block& block = blocks_[(replay_block_count_ - 1) % blocks_.size()];
-    const bool is_overwritten = block_count_ - replay_block_count_ >= blocks_.size();
-    if (replay_block_count_ == 0 || is_overwritten || block.end_time < replay_since_ ||
+  for (Replay& replay : replays_) advance_replay(replay, now, age_max, summaries);
+  std::erase_if(replays_, [](const Replay& replay) { return replay.block_count == 0; });
+}
+
+void SummaryLog::advance_replay(Replay& replay, Instant now, Duration age_max,
+                                std::vector<FlowSummary>& summaries) const {
+  const Duration elapsed = now - replay.start;
+  const Instant oldest_due = replay.newest_block_start - std::min(2 * elapsed, kUrgentDuration * 3 / 4 + elapsed / 2);
+  for (size_t count = 0; count < kBlocksPerCallMax && replay.block_count != 0; ++count, --replay.block_count) {
+    const Block& block = get_block(replay.block_count - 1);
+    const bool is_overwritten = block_count_ - replay.block_count >= blocks_.size();
+    if (is_overwritten || block.end_time < replay.since ||
         now - block.end_time > std::min(kRetention, age_max - kBlockDurationMax)) {
-      replay_slots_.reset();
+      replay.block_count = 0;
       return;
     }
     if (count > 0 && block.end_time - kBlockDurationMax < oldest_due) return;
-    replay_block(block, summaries);
+    replay_block(block, replay.slots, summaries);
   }
 }
 
-void SummaryLog::replay_block(const Block& block, std::vector<FlowSummary>& summaries) const {
+void SummaryLog::replay_block(const Block& block, const OwnerSlotSet& slots, std::vector<FlowSummary>& summaries) {
   FlowSummary summary;
   for (ByteView entries(block.bytes.data(), block.size); !entries.empty();) {
     uint16_t slot = 0;
@@ -58,7 +74,7 @@ void SummaryLog::replay_block(const Block& block, std::vector<FlowSummary>& summ
     entries = entries.subspan(sizeof(slot));
     const bool is_decoded = decode_summary(entries, summary);
     SEAWALL_ASSERT(is_decoded);
-    if (replay_slots_[slot]) summaries.push_back(summary);
+    if (slots[slot]) summaries.push_back(summary);
   }
 }
 

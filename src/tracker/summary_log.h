@@ -27,10 +27,10 @@ class SummaryLog {
   /// `slots` is parallel to `summaries`. Overwrites the oldest entries if the log is full.
   void append_summaries(std::span<const FlowSummary> summaries, const uint16_t* slots, Instant now);
 
-  /// Starts a replay of the present entries of `slots`, and of the slots of an unfinished replay. It ends at the
-  /// blocks from before `since`, or at the end of the unfinished replay if that is earlier.
+  /// Starts a replay of the present entries of `slots`, which ends at the blocks from before `since`. Unfinished
+  /// replays continue beside it. At kReplayCountMax, it takes over the slots and the end of the newest one instead.
   void start_replay(const OwnerSlotSet& slots, Instant now, Instant since = Instant::min());
-  bool is_replaying() const { return replay_slots_.any(); }
+  bool is_replaying() const { return !replays_.empty(); }
   /// Appends the replayed entries that are due to `summaries`. The newest come first, because their handshakes are
   /// the ones that the previous owner did not complete. The pace follows the rate at which they were logged: a burst
   /// would overload the new owners. Entries older than `age_max` are left out.
@@ -42,6 +42,8 @@ class SummaryLog {
   /// The entries of this last period are replayed at twice their original rate, and older ones at half of it.
   static constexpr Duration kUrgentDuration = std::chrono::milliseconds(400);
   static constexpr size_t kBlocksPerCallMax = 32;
+  /// Bounds the total rate of concurrent replays.
+  static constexpr size_t kReplayCountMax = 3;
 
   struct Block {
     Instant end_time;                 ///< No entry is newer.
@@ -49,16 +51,22 @@ class SummaryLog {
     std::array<uint8_t, 4080> bytes;  ///< Each entry is a slot (2 bytes) and an encoded summary.
   };
 
-  void replay_block(const Block& block, std::vector<FlowSummary>& summaries) const;
+  struct Replay {
+    OwnerSlotSet slots;
+    Instant start;
+    Instant since;
+    Instant newest_block_start;  ///< The replay is paced from this time, so it skips a final idle period.
+    uint64_t block_count;        ///< The blocks below this number are not yet replayed. Zero ends the replay.
+  };
+
+  const Block& get_block(uint64_t number) const { return blocks_[number % blocks_.size()]; }
+  void advance_replay(Replay& replay, Instant now, Duration age_max, std::vector<FlowSummary>& summaries) const;
+  static void replay_block(const Block& block, const OwnerSlotSet& slots, std::vector<FlowSummary>& summaries);
 
   HugeArray<Block> blocks_;
   uint64_t block_count_ = 0;  ///< Ever started. Block n is at index n modulo the capacity.
   Block* open_block_ = nullptr;
-  OwnerSlotSet replay_slots_;
-  Instant replay_start_;
-  Instant replay_since_;
-  Instant newest_block_start_;       ///< The replay is paced from this time, so it skips a final idle period.
-  uint64_t replay_block_count_ = 0;  ///< The blocks below this number are not yet replayed.
+  std::vector<Replay> replays_;  ///< The oldest is first.
 };
 
 }  // namespace seawall::tracker

@@ -9,17 +9,12 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-import pytest
 from filter_router import build_udp
 from local_cluster import LocalCluster, find_thread_id, wait_until
 from probe_network import CLIENT, SERVER, SERVER_PORT, Network
 from test_node_lifecycle import PTRACE_INTERRUPT, PTRACE_SEIZE, WAIT_FOR_ANY_THREAD, wait_for_state
 from test_rules import get_active_rules, write_rules
 from test_upgrade import NO_SETTLING, copy_as_another_build, get_field
-
-
-def expect_failure(request: pytest.FixtureRequest, reason: str, is_strict: bool = True) -> None:
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=is_strict, reason=reason))
 
 
 @contextlib.contextmanager
@@ -102,7 +97,7 @@ def test_a_rollback_restores_two_voters_whose_workers_hang(cluster: LocalCluster
 
 
 def test_a_drain_after_refused_joins_withdraws_no_other_tracker(
-    cluster: LocalCluster, connect_router, tmp_path: Path, request: pytest.FixtureRequest
+    cluster: LocalCluster, connect_router, tmp_path: Path
 ) -> None:
     connect_router(cluster)
     cluster.run("rules", "push", write_rules(tmp_path, 2, "[limits.default]\nmax_sessions = 10\n"))
@@ -117,8 +112,6 @@ def test_a_drain_after_refused_joins_withdraws_no_other_tracker(
     time.sleep(1)  # Between kResponseTimeout (400 ms) and SummaryLog::kRetention (3 s).
     cluster.run("drain", "tracker-1")
 
-    # Not strict: a stall of 2 s before the drain leaves no summary to replay.
-    expect_failure(request, "replayed flows without a session count as new mirror traffic", is_strict=False)
     deadline = time.monotonic() + 3
     while time.monotonic() < deadline:
         assert not any(node["is_mirror_silent"] for node in cluster.get_nodes().values())

@@ -41,6 +41,11 @@ PeerDirectory load_peer_directory(const NodeState& state, const DiskStore& disk)
   return {state.get_cluster(), state.get_node(), roster, std::move(retired_addresses)};
 }
 
+replication::InsertKind get_insert_kind(const ConfirmedSession& session) {
+  if (session.is_adopted) return replication::InsertKind::kAdopted;
+  return session.is_late ? replication::InsertKind::kLate : replication::InsertKind::kConfirmed;
+}
+
 }  // namespace
 
 ReplicaHost::ReplicaHost(NodeState& state)
@@ -267,6 +272,7 @@ void ReplicaHost::poll_workers() {
   confirmed_sessions_.clear();
   workers_.take_sessions(confirmed_sessions_);
   submit_confirmed_sessions(replication::InsertKind::kConfirmed);
+  submit_confirmed_sessions(replication::InsertKind::kLate);
   submit_confirmed_sessions(replication::InsertKind::kAdopted);
 }
 
@@ -274,7 +280,7 @@ void ReplicaHost::poll_workers() {
 void ReplicaHost::submit_confirmed_sessions(replication::InsertKind kind) {
   insert_entries_.clear();
   for (const ConfirmedSession& session : confirmed_sessions_) {
-    if (session.is_adopted != (kind == replication::InsertKind::kAdopted)) continue;
+    if (get_insert_kind(session) != kind) continue;
     insert_entries_.push_back({session.key, {.proof = session.proof, .timeout_class = session.timeout_class}});
   }
   if (!insert_entries_.empty()) replica_->submit_inserts(insert_entries_, kind, read_clock());

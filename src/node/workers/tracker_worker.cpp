@@ -230,8 +230,8 @@ void TrackerWorker::process_summaries(std::span<const Datagram> datagrams, const
           std::ranges::remove_if(received, make_expiry_predicate(*view.rules, view.now - stall_start_));
       owned_summaries_.resize(owned_summaries_.size() - expired.size());
     }
-    // Treating the earlier summaries as late too only delays a proof that rests on their arrival time.
     const bool is_late = result == SummaryCipher::OpenResult::kLate;
+    if (is_late && old_count != 0) confirm_flows(view, false, old_count);
     if (is_late || owned_summaries_.size() >= kOwnedCountMin) confirm_flows(view, is_late);
   }
   confirm_flows(view, false);
@@ -244,9 +244,10 @@ void TrackerWorker::shed_owned_summaries(size_t first_index, const rules::RuleSe
   owned_summaries_.insert(owned_summaries_.end(), restored.begin(), restored.end());
 }
 
-void TrackerWorker::confirm_flows(const BatchView& view, bool is_late) {
-  confirmer_.add_summaries(owned_summaries_, *view.rules, view.now, is_late || view.now < late_until_, confirmations_);
-  owned_summaries_.clear();
+void TrackerWorker::confirm_flows(const BatchView& view, bool is_late, size_t count_max) {
+  const auto summaries = std::span(owned_summaries_).first(std::min(count_max, owned_summaries_.size()));
+  confirmer_.add_summaries(summaries, *view.rules, view.now, is_late || view.now < late_until_, confirmations_);
+  owned_summaries_.erase(owned_summaries_.begin(), owned_summaries_.begin() + std::ssize(summaries));
   if (const auto reports = confirmer_.get_active_flows(); !reports.empty()) {
     counters_[Counter::kHintsDropped] +=
         reports.size() - hint_queues_.active_flows.push(reports.data(), reports.size());
@@ -255,15 +256,15 @@ void TrackerWorker::confirm_flows(const BatchView& view, bool is_late) {
 
 void TrackerWorker::resend_summaries(const BatchView& view) {
   if (!router_.is_resending() || view.rules == nullptr) return;
+  flush_summaries(read_clock());  // A datagram is late as a whole, so new summaries must not share one.
   const size_t count = router_.resend_summaries(table_, view.now, get_shortest_timeout(view), owned_summaries_);
   counters_[Counter::kSummariesResent] += count;
-  has_resent_summaries_ = count > 0;
+  flush_summaries(read_clock(), true);
   confirm_flows(view, true);
 }
 
-void TrackerWorker::flush_summaries(Instant now) {
-  const bool is_late = std::exchange(has_resent_summaries_, false) || now < late_until_ ||
-                       now - previous_batch_time_ > kStallDurationMin;
+void TrackerWorker::flush_summaries(Instant now, bool are_resent) {
+  const bool is_late = are_resent || now < late_until_ || now - previous_batch_time_ > kStallDurationMin;
   const Tick tick = table_.get_clock().tick;
   for (SummaryRouter::Outbox& outbox : router_.get_outboxes()) {
     summary_port_->send(cipher_.seal_outbox(outbox, is_late, tick), outbox.destination);
@@ -275,7 +276,8 @@ void TrackerWorker::submit_confirmations(WorkerHandle& handle) {
   for (const tracker::Confirmation& confirmation : confirmations_) {
     auto& backlog = backlogs_[confirmation.level == ProofLevel::kStrong ? 0 : 1];
     if (backlog.size() < kBacklogSizeMax) {
-      backlog.push_back({confirmation.key, confirmation.level, confirmation.timeout_class, confirmation.is_adopted});
+      backlog.push_back({confirmation.key, confirmation.level, confirmation.timeout_class, confirmation.is_adopted,
+                         confirmation.is_late});
     } else {
       ++counters_[Counter::kConfirmationsDropped];
     }

@@ -66,9 +66,10 @@ class TrackerWorker {
   void route_summaries(std::span<const tracker::FlowSummary> summaries, const BatchView& view);
   void queue_expected_replies(Instant now);
   void shed_owned_summaries(size_t first_index, const rules::RuleSet& rules);
-  void confirm_flows(const BatchView& view, bool is_late);
+  /// Consumes the first `count_max` of `owned_summaries_`.
+  void confirm_flows(const BatchView& view, bool is_late, size_t count_max = SIZE_MAX);
   void resend_summaries(const BatchView& view);
-  void flush_summaries(Instant now);
+  void flush_summaries(Instant now, bool are_resent = false);
   void submit_confirmations(WorkerHandle& handle);
   void publish_counters();
 
@@ -102,7 +103,6 @@ class TrackerWorker {
   bool are_summaries_outdated_ = false;
   Instant stall_start_;  ///< Of the first stall since neither port was outdated.
   std::optional<Instant> flush_deadline_;
-  bool has_resent_summaries_ = false;  ///< In the outboxes.
   Instant rate_sample_time_;
   uint64_t sampled_summary_count_ = 0;
   bool is_busy_ = false;

@@ -29,6 +29,8 @@ struct ConfirmedSession {
   uint8_t timeout_class = 0;
   /// Confirmed in mid-stream, without its handshake.
   bool is_adopted = false;
+  /// Confirmed by a summary that was resent or delayed by a stall.
+  bool is_late = false;
 };
 
 /// The cluster state that one batch of packets is processed under. It is copied once per batch, so that no packet

@@ -48,6 +48,7 @@ struct ReplicaOptions {
 enum class InsertKind : uint8_t {
   kConfirmed,  ///< All limits apply. A higher proof level upgrades an existing session.
   kAdopted,    ///< Observe mode or an import: outside the weak limits, but within max_sessions.
+  kLate,       ///< As kConfirmed, but from earlier packets, so it is no evidence of current mirror traffic.
 };
 
 struct RulePush {

@@ -1,7 +1,3 @@
-// Each test shows a known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
-
-#include <gtest/gtest-spi.h>
-
 #include <functional>
 #include <map>
 
@@ -50,9 +46,9 @@ class QueuePort final : public DatagramPort {
 };
 
 /// Tracker 0 receives the mirror, and tracker 1 owns all flows.
-class KnownResendIssues : public testing::Test, public WorkerHandle {
+class SummaryResendTest : public testing::Test, public WorkerHandle {
  protected:
-  KnownResendIssues() { cluster.routers = {{kRouter.address}}; }
+  SummaryResendTest() { cluster.routers = {{kRouter.address}}; }
 
   size_t get_index() const override { return 0; }
   bool is_running() const override { return batch_count < 4000; }
@@ -60,11 +56,17 @@ class KnownResendIssues : public testing::Test, public WorkerHandle {
     on_batch(batch_count++);
     return view;
   }
-  size_t submit_sessions(std::span<const ConfirmedSession> sessions) override { return sessions.size(); }
+  size_t submit_sessions(std::span<const ConfirmedSession> sessions) override {
+    submitted_sessions.insert(submitted_sessions.end(), sessions.begin(), sessions.end());
+    return sessions.size();
+  }
 
+  static SessionKey make_key(uint16_t remote_port) {
+    return {tracker::kRemote, tracker::kServer, remote_port, 7000, Transport::kUdp};
+  }
   void mirror_packet(uint16_t remote_port) {
-    const SessionKey key{tracker::kRemote, tracker::kServer, remote_port, 7000, Transport::kUdp};
-    network[cluster.nodes[0].packet_address].push_back(build_datagram(tracker::make_packet(key, false, Bytes{1})));
+    network[cluster.nodes[0].packet_address].push_back(
+        build_datagram(tracker::make_packet(make_key(remote_port), false, Bytes{1})));
   }
 
   ClusterConfig cluster = make_loopback_cluster(3, 1, 20000);
@@ -76,14 +78,16 @@ class KnownResendIssues : public testing::Test, public WorkerHandle {
   Secrets secrets;
   TrackerSoftState soft_state;
   Network network;
+  TrackerWorker worker{{table, address_index, secrets, 1000},
+                       soft_state.add_worker(),
+                       std::make_unique<QueuePort>(network, cluster.nodes[0].packet_address, view.now),
+                       std::make_unique<QueuePort>(network, cluster.nodes[0].summary_address, view.now)};
+  std::vector<ConfirmedSession> submitted_sessions;
   std::function<void(size_t)> on_batch;
   size_t batch_count = 0;  ///< A batch takes 2 ms.
 };
 
-TEST_F(KnownResendIssues, NewSummaryIsNotLateDuringAResend) {
-  TrackerWorker worker({table, address_index, secrets, 1000}, soft_state.add_worker(),
-                       std::make_unique<QueuePort>(network, cluster.nodes[0].packet_address, view.now),
-                       std::make_unique<QueuePort>(network, cluster.nodes[0].summary_address, view.now));
+TEST_F(SummaryResendTest, NewSummaryIsNotLateDuringAResend) {
   on_batch = [&](size_t index) {
     view.silent_trackers[1] = index >= 3100 && index < 3120;
     if (index >= 3000 && index < 3200) mirror_packet(static_cast<uint16_t>(40000 + index));
@@ -101,12 +105,39 @@ TEST_F(KnownResendIssues, NewSummaryIsNotLateDuringAResend) {
     if (result == tracker::SummaryCipher::OpenResult::kTimely) timely_count += summaries.size();
   }
   EXPECT_EQ(total_count, 200 + worker.get_counter(tracker::Counter::kSummariesResent));
-  EXPECT_GE(timely_count, 100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timely_count, 200), "timely_count");
+  EXPECT_GT(total_count, 200);
+  EXPECT_EQ(timely_count, 200);
+}
+
+TEST_F(SummaryResendTest, LateDatagramAffectsOnlyItsOwnSummaries) {
+  const Endpoint& owner = cluster.nodes[0].summary_address;
+  const Endpoint& sender = cluster.nodes[1].summary_address;
+  view.usable_trackers = 0b01;
+  tracker::SummaryRouter router({}, sender);
+  router.set_trackers(cluster, view.usable_trackers, Instant{});
+  tracker::SummaryCipher cipher(secrets.get_rotating_key(AuthenticationPurpose::kFlowSummary), sender);
+  const auto send_summary = [&](uint16_t remote_port, bool is_outbound, bool is_late) {
+    const tracker::FlowSummary summary{.key = make_key(remote_port), .is_outbound = is_outbound};
+    std::vector<tracker::FlowSummary> owned;
+    router.route_summaries({&summary, 1}, view.now, owned);
+    const ByteView datagram = cipher.seal_outbox(router.get_outboxes()[0], is_late, table.get_clock().tick)[0];
+    network[owner].emplace_back(datagram.begin(), datagram.end());
+  };
+  on_batch = [&](size_t index) {
+    for (const uint16_t remote_port : {40000, 40001}) {
+      if (index == 2000 || index == 2001) send_summary(remote_port, index == 2001, false);
+      if (index == 2700) send_summary(remote_port, false, remote_port == 40001);
+    }
+  };
+  worker.run_until_stopped(*this);
+
+  ASSERT_EQ(submitted_sessions.size(), 1);
+  EXPECT_EQ(submitted_sessions[0].key, make_key(40000));
 }
 
 /// Logs 120,000 summaries per second. Returns how often the one of slot 1 is replayed, whose owner fails 1 s after it.
-size_t count_replays(bool has_silences) {
+/// The owner of `silent_slots` then ends a silence at every multiple of `silence_period`, unless that is zero.
+size_t count_replays(Duration silence_period, const tracker::OwnerSlotSet& silent_slots = 0b01) {
   tracker::SummaryLog log(size_t{24} << 20U);
   tracker::FlowSummary summary;
   summary.key = {tracker::kRemote, tracker::kServer, 1, 2, Transport::kTcp};
@@ -120,7 +151,9 @@ size_t count_replays(bool has_silences) {
     const Instant now{time};
     log.append_summaries(flood, flood_slots.data(), now);
     if (time == 1s) log.start_replay(0b10, now);
-    if (has_silences && time > 1s && time % 240ms == 0ms) log.start_replay(0b01, now, now - 240ms);
+    if (silence_period != 0ms && time > 1s && time % silence_period == 0ms) {
+      log.start_replay(silent_slots, now, now - 240ms);
+    }
     std::vector<tracker::FlowSummary> summaries;
     if (log.is_replaying()) log.continue_replay(now, 30s, summaries);
     replay_count += static_cast<size_t>(std::ranges::count_if(summaries, &tracker::FlowSummary::is_handshake));
@@ -128,10 +161,30 @@ size_t count_replays(bool has_silences) {
   return replay_count;
 }
 
-TEST_F(KnownResendIssues, SilencesDoNotStarveTheReplayForAFailedOwner) {
-  EXPECT_EQ(count_replays(false), 1);
-  const size_t replay_count = count_replays(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(replay_count, 1), "replay_count");
+TEST_F(SummaryResendTest, SilencesDoNotStarveTheReplayForAFailedOwner) {
+  EXPECT_EQ(count_replays(0ms), 1);
+  for (const Duration silence_period : {20ms, 100ms, 240ms}) {
+    EXPECT_EQ(count_replays(silence_period), 1);
+    EXPECT_GE(count_replays(silence_period, 0b11), 1);
+  }
+}
+
+TEST_F(SummaryResendTest, SilentNewOwnerGetsTheReplayedSummariesAgain) {
+  tracker::SummaryLog log(size_t{1} << 20U);
+  const uint16_t slot = 0;
+  for (uint16_t index = 0; index < 10; ++index) {
+    const tracker::FlowSummary summary{.key = make_key(index)};
+    log.append_summaries({&summary, 1}, &slot, Instant{index * 200ms});
+  }
+  std::vector<tracker::FlowSummary> summaries;
+  log.start_replay(0b1, Instant{2s});
+  log.continue_replay(Instant{2200ms}, 30s, summaries);
+  ASSERT_EQ(std::exchange(summaries, {}).size(), 3);
+  log.start_replay(0b1, Instant{2200ms}, Instant{2s});
+  while (log.is_replaying()) log.continue_replay(Instant{2200ms}, 30s, summaries);
+  for (uint16_t index = 0; index < 10; ++index) {
+    EXPECT_GE(std::ranges::count(summaries, make_key(index), &tracker::FlowSummary::key), 1) << index;
+  }
 }
 
 }  // namespace
