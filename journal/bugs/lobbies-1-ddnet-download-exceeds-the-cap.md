@@ -1,4 +1,4 @@
-# lobbies-1: a DDNet map download exceeds the profile's session cap (open)
+# lobbies-1: a DDNet map download exceeds the profile's session cap
 
 **Found by:** a model tester (lobbies). Release 0.1.0 has no such cap.
 
@@ -15,6 +15,19 @@
 **Cause:** The client sends one request for every 900 bytes or so, at a rate that only the round trip limits. The profile allows 2,000 packets per second,
 although `docs/session-limits.md` says that caps are far above a player's rate.
 
-**Proposed fix:** Raise `session_packets_per_second` of `ddnet` to 20,000, as for `minetest`.
+**Fix:** `session_packets_per_second` of `ddnet` is 20,000, as for `minetest`. At 15 requests per round trip, that covers 0.75 ms, and the burst alone 9 MB.
 
-**Test:** `KnownProfileIssues.DdnetMapDownloadLosesNoRequest` is expected to fail.
+**Cost:** A proven `ddnet` client may send ten times as many packets, still within 2 MB per second.
+
+**Other profiles:** None needed a change. None of this was measured.
+
+| Profile | A downloading client sends | Source |
+|---|---|---|
+| `teeworlds` | One request per batch of chunks, so one per round trip | The client's code |
+| `quake3` | A packet every 50 ms | The client's code |
+| `raknet`, `raknet-cookie` | Acknowledgements every 10 ms | The library's code |
+| `source`, `goldsrc`, `unreal`, `unreal4`, `gns` | Acknowledgements per tick or timer | Not verified |
+| `fivem`, `teamspeak3`, `mumble` | TCP, which has no cap | Not verified |
+| `factorio`, `minetest` | A packet per block | Their caps already allow for it |
+
+**Test:** `ProfileCap.DdnetMapDownloadLosesNoRequest`.

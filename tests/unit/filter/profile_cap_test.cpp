@@ -1,14 +1,11 @@
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/filter/test_filter.h"
 
-// These are known issues of the README.
 namespace seawall::filter {
 namespace {
 
 using namespace std::chrono_literals;
 
-TEST(KnownProfileIssues, DdnetMapDownloadLosesNoRequest) {
+TEST(ProfileCap, DdnetMapDownloadLosesNoRequest) {
   const auto count_drops = [](const std::string& profile) {
     constexpr int kRequestsPerSecond = 4500;  // Of DDNet 16.4 at a round trip of 2 ms.
     TestFilter test("[[server]]\naddress = '203.0.113.10'\nservices = ['udp/27015:" + profile + "']\n");
@@ -17,7 +14,7 @@ TEST(KnownProfileIssues, DdnetMapDownloadLosesNoRequest) {
     return counts[Reason::kSessionCap];
   };
   ASSERT_EQ(count_drops("generic"), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_drops("ddnet"), 0), "count_drops");
+  EXPECT_EQ(count_drops("ddnet"), 0);
 }
 
 }  // namespace
