@@ -1,4 +1,4 @@
-# lobbies-2: with `rp_filter=1`, `create` drops bridged traffic between servers or nodes (open)
+# lobbies-2: with `rp_filter=1`, `create` drops bridged traffic between servers or nodes
 
 **Found by:** a model tester (lobbies). It is a regression of the fixes of [connectors-1](connectors-1-strict-rp-filter.md) and, for the nodes' link,
 [sockets-2](sockets-2-strict-check-on-the-node-link.md). Release 0.1.0 does not have it.
@@ -9,7 +9,9 @@ that the router has no route to. Before `create`, 20 of 20 datagrams between the
 **Cause:** The kernel checks only packets that it routes. `allow_server_replies` replaces that check with a `prerouting` rule, which
 `br_netfilter` also applies to bridged packets.
 
-**Proposed fix:** Only mark the packet in `prerouting`. Drop it in `input`, and in `forward` if it leaves by another interface.
-A spoofed packet that is routed back to its own interface would then pass.
+**Fix:** The check runs after routing, as for [lobbies-3](lobbies-3-strict-check-ignores-iif-rules.md). It skips packets whose input and output
+interfaces are equal, as those of a bridged packet are.
 
-**Test:** Both cases of `test_create_keeps_bridged_traffic_of_a_private_subnet` are expected to fail where the kernel has `br_netfilter`.
+**Cost:** A packet that is routed back to its input interface gets only the loose check.
+
+**Test:** Both cases of `test_create_keeps_bridged_traffic_of_a_private_subnet`, which show the bug where the kernel has `br_netfilter`.

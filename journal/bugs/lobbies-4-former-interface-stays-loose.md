@@ -1,4 +1,4 @@
-# lobbies-4: after an edit of `server_interface`, the former interface loses its strict reverse path check (open)
+# lobbies-4: after an edit of `server_interface`, the former interface loses its strict reverse path check
 
 **Found by:** a model tester (lobbies). It is a regression of the fix of [sockets-1](sockets-1-strict-check-lost-after-a-flush.md).
 Release 0.1.0 never changed that interface's `rp_filter`.
@@ -8,6 +8,7 @@ reached the Internet from the former interface. Without the edit, or at bee88f8,
 
 **Cause:** `allow_server_replies` rebuilds the nftables check for the two configured interfaces only, and the former one keeps `rp_filter=2`.
 
-**Proposed fix:** Also loop over the interfaces that the `nop` rules of priority 32767 name.
+**Fix:** `allow_server_replies` also covers every interface that a `nop` rule or the previous nftables table names. The former interface's mirror
+stays, since servers may remain there.
 
-**Test:** `test_create_keeps_the_strict_check_of_a_former_server_interface` is expected to fail.
+**Test:** `test_create_keeps_the_strict_check_of_a_former_server_interface`.
