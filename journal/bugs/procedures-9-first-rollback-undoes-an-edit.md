@@ -1,4 +1,4 @@
-# procedures-9: the first rule rollback after an upgrade undoes an earlier server edit (open)
+# procedures-9: the first rule rollback after an upgrade undoes an earlier server edit
 
 **Found by:** a model tester (procedures). bee88f8 has it too. Release 0.1.0 undoes the newest change, as its manual says.
 
@@ -11,6 +11,7 @@ The manual states this exception under "Upgrades and downgrades", but the change
 `find_previous_policy` selects the version before it, and `is_rollback_to_predecessor` exempts that rollback from the checks for unrecorded edits,
 however many edits have followed.
 
-**Fix:** Open, and not attempted. `find_previous_policy` could ask for a version if the log has no policy record and the active version is above `policy_version`.
+**Fix:** A rollback needs a version if the log has no policy record and another change has followed `policy_version`. Without a later change
+it still undoes the newest one, as the manual of 0.1.0 promises.
 
-**Test:** `test_the_first_rollback_keeps_the_last_server_that_the_release_added`, an expected failure.
+**Test:** `test_the_first_rollback_keeps_the_last_server_that_the_release_added`.

@@ -89,7 +89,15 @@ Operation read_rollback(AdminApi& api, const HttpRequest& request, json& reply) 
   const bool is_repeated =
       std::ranges::count(log.records, read_request_id(request), &rules::ChangeRecord::request_id) != 0;
   if (!version || is_repeated) push.undone_policy_version = log.policy_version;
-  if (!version && !is_repeated) version = find_previous_policy(api, log, push.server_choice);
+  if (!version && !is_repeated) {
+    version = find_previous_policy(api, log, push.server_choice);
+    // Without a record, policy_version may be an edit. Release 0.1.0 undoes one only if it is the newest change.
+    if (!log.has_policy_record() && active.id.version > log.policy_version) {
+      throw HttpError(kHttpConflict, fmt::format("no record says whether version {} was a push or an edit; give a "
+                                                 "version from `seawall rules history`",
+                                                 log.policy_version));
+    }
+  }
   const replication::RuleSet restored = is_repeated ? active : load_rule_version(api, version);
   reply["restored_version"] = restored.id.version;
   push.encoded_spec = *restored.content;

@@ -4,7 +4,6 @@ import shutil
 import tomllib
 from collections.abc import Callable
 
-import pytest
 from local_cluster import LocalCluster
 from test_earlier_files import RELEASED_FIXTURE
 
@@ -14,7 +13,7 @@ def get_server_addresses(cluster: LocalCluster) -> set[str]:
 
 
 def test_the_first_rollback_keeps_the_last_server_that_the_release_added(
-    create_cluster: Callable[..., LocalCluster], request: pytest.FixtureRequest
+    create_cluster: Callable[..., LocalCluster],
 ) -> None:
     cluster = create_cluster()
     # In the fixture, version 2 is a push and version 3 adds a server.
@@ -22,10 +21,8 @@ def test_the_first_rollback_keeps_the_last_server_that_the_release_added(
     cluster.start()
     cluster.run("rules", "add-server", "198.51.100.200", "udp/1")
     expected_addresses = get_server_addresses(cluster)
-    # A refusal is correct too, because release 0.1.0 does not record which version was the last push.
-    assert cluster.run("rules", "rollback", expected_exit_code=None).returncode in (0, 1)
-    addresses = get_server_addresses(cluster)
-
-    reason = "a rollback without a version treats the last change of release 0.1.0 as a push"
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason))
-    assert addresses == expected_addresses
+    result = cluster.run("rules", "rollback", expected_exit_code=1)
+    assert "whether version 3 was a push or an edit" in result.stderr
+    assert get_server_addresses(cluster) == expected_addresses
+    cluster.run("rules", "rollback", 2, "--servers", "keep")
+    assert get_server_addresses(cluster) == expected_addresses
