@@ -1,4 +1,4 @@
-# forced-2: the removal of a shared address skips the confirmation (open)
+# forced-2: the removal of a shared address skipped the confirmation
 
 **Found by:** a model tester (forced), in the fix of [prefixes-3](prefixes-3-replacements-of-one-server-starve-a-push.md).
 
@@ -8,8 +8,9 @@ An edit that only removes the address is unchecked in both builds. Release 0.1.0
 
 **Cause:** `needs_session_check` counts an address as one server, however many share it.
 
-**Not fixed:** No fix has been tried. The check could count the servers that the edit's plan removes or changes.
+**Fix:** An edit that removes an address with several servers has its sessions checked, with or without an addition. The node decides that by the set
+that it runs. If only the primary's newer set shares the address, the primary answers that the check is outdated, and the node then makes one.
 
-**Test:** `test_replacing_the_servers_of_a_shared_address_needs_confirmation` is expected to fail.
+**Cost:** Such a removal waits for a check of the sessions, needs a node that is `ready`, and can outdate a push's check as in [hazards-1](hazards-1-edits-starve-a-push.md).
 
-**Why the change stays:** A removal alone was already unchecked, whereas prefixes-3 blocked pushes in plain use.
+**Tests:** `test_replacing_the_servers_of_a_shared_address_needs_confirmation` and `RuleBatchTest.PrimaryAppliesNoUncheckedRemovalOfASharedAddress`.

@@ -407,7 +407,7 @@ void RuleEditor::apply_operation(const ServerEdit& edit, Attempt& attempt) {
         fmt::format("Addresses that are now shared, because the names and ports differ: {}", newly_shared_count));
   }
   attempt.record.kind = ChangeKind::kServers;
-  attempt.record.summary = summarize_plan(plan, needs_session_check(attempt.request.operation));
+  attempt.record.summary = summarize_plan(plan, needs_session_check(attempt.request.operation, spec_));
   if (is_large_share(plan.replaced_servers.size(), spec_.servers.size())) log_.bulk_version = attempt.record.version;
   for (const Server& server : plan.replaced_servers) {
     record_replaced_server(server, plan.servers_by_address.at(server.address), log_);
@@ -570,12 +570,21 @@ std::optional<std::string> RuleEditor::remove_rules(const std::function<bool(con
   return names.empty() ? std::nullopt : std::optional(summarize_phrases(names, names.size()));
 }
 
-bool needs_session_check(const Operation& operation) {
+bool removes_shared_address(const Operation& operation, const Spec& spec) {
+  const auto is_shared_address = [&](const std::string& identifier) {
+    const std::optional<Address> address = try_parse_address(identifier);
+    return address && find_servers(spec, *address).size() > 1;
+  };
+  const auto* edit = std::get_if<ServerEdit>(&operation);
+  return edit != nullptr && std::ranges::any_of(edit->removed_servers, is_shared_address);
+}
+
+bool needs_session_check(const Operation& operation, const Spec& spec) {
   if (const auto* edit = std::get_if<ServerEdit>(&operation)) {
     const bool replaces_one_server =
         edit->added_servers.size() == 1 &&
         edit->removed_servers == std::vector{to_string(edit->added_servers.front().address)};
-    return edit->removes_all_others ||
+    return edit->removes_all_others || removes_shared_address(operation, spec) ||
            (edit->added_servers.size() + edit->removed_servers.size() > 1 && !replaces_one_server);
   }
   const auto* block = std::get_if<Block>(&operation);

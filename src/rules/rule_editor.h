@@ -72,8 +72,10 @@ class RuleEditor {
   ChangeLog log_;
 };
 
+/// Returns whether `operation` removes an address at which `spec` lists several servers.
+bool removes_shared_address(const Operation& operation, const Spec& spec);
 /// An edit of one server, a block of one address and a server's mode name exactly what they affect.
-bool needs_session_check(const Operation& operation);
+bool needs_session_check(const Operation& operation, const Spec& spec);
 
 /// Throws an Error if a file skips to a version above 2^52, so that the numbers that are exact in JSON never run out.
 void require_spare_versions(uint64_t file_version, uint64_t newest_version);

@@ -58,8 +58,10 @@ ChangeResult RuleChanger::submit_request(ChangeRequest request, bool may_be_repe
   if (status.running_rule_version == 0) return push_first_rules(request, status, response);
   const Instant deadline = read_clock() + kHazardScanTimeout;
   request.has_format1_node = get_format_max(status) == 1;
-  while (true) {
-    if (!request.is_confirmed && needs_session_check(request.operation)) {
+  const bool is_check_needed = needs_session_check(request.operation, api_.get_context().get_rules()->get_spec());
+  // The primary's set may be newer, and need a check that this node's does not.
+  for (bool is_check_outdated = false;; is_check_outdated = true) {
+    if (!request.is_confirmed && (is_check_needed || is_check_outdated)) {
       request.session_check = check_sessions(request, deadline);
       // Only the primary knows whether it has accepted an earlier copy.
       if (!may_be_repeated) refuse_hazards(request.session_check);
@@ -92,7 +94,8 @@ ChangeResult RuleChanger::send_to_primary(const ChangeRequest& request, HttpResp
 
 RuleChanger::Preview RuleChanger::preview_request(ChangeRequest request) {
   rules::RuleEditor editor = open_rule_editor(load_rule_version(api_));
-  Preview preview{.active = editor.get_spec(), .needs_session_check = needs_session_check(request.operation)};
+  Preview preview{.active = editor.get_spec()};
+  preview.needs_session_check = needs_session_check(request.operation, preview.active);
   request.known_version = preview.active.version;
   request.is_confirmed = true;
   const auto* push = std::get_if<rules::Push>(&request.operation);

@@ -22,6 +22,11 @@ std::vector<RequestResult> apply_edits(const RuleEditBatch& batch, int64_t now, 
       if (auto& check = request.session_check; is_push && check && check->version == batch.active_version) {
         check->version = editor.get_spec().version;
       }
+      // The source's set may predate the second server at the address. An empty check is always outdated.
+      if (!request.is_confirmed && !request.session_check &&
+          rules::removes_shared_address(request.operation, editor.get_spec())) {
+        request.session_check.emplace();
+      }
       result = editor.apply_request(request, now);
     } catch (const DecodeError& error) {
       result = {rules::ChangeStatus::kInvalid, error.what()};

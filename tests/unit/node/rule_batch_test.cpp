@@ -103,5 +103,15 @@ TEST_F(RuleBatchTest, CopyOfAnotherViewReplacesAnActiveSetThatEveryDiskHasLost) 
   EXPECT_EQ(run_edit(2, make_server_edit("udp/2")).version, 3);
 }
 
+TEST_F(RuleBatchTest, PrimaryAppliesNoUncheckedRemovalOfASharedAddress) {
+  const rules::ServerEdit removal{.removed_servers = {"192.0.2.1"}};
+  run_edit(1, make_server_edit("udp/1", "first"));
+  EXPECT_EQ(run_edit(2, removal).status, ChangeStatus::kApplied);
+  run_edit(3, make_server_edit("udp/1", "first"));
+  ASSERT_EQ(run_edit(4, make_server_edit("udp/2", "second")).server_count, 2);
+  EXPECT_EQ(run_edit(5, removal).status, ChangeStatus::kCheckOutdated);
+  EXPECT_EQ(run_edit(6, {.removed_servers = {"second"}}).status, ChangeStatus::kApplied);
+}
+
 }  // namespace
 }  // namespace seawall::replication
