@@ -1,4 +1,4 @@
-# epochs-3: an old disk serves other content under a restored cluster's version (open)
+# epochs-3: an old disk served other content under a restored cluster's version
 
 **Found by:** a model tester (epochs).
 
@@ -12,8 +12,10 @@ version. An initial set has no time, so its record held a content hash. That che
 [hid the only copies of replaced edits](volumes-1-replaced-edits-hidden.md), and
 [hid a version after a failover](volumes-2-repeated-push-hidden.md) without any restore. Both are worse, so it was undone.
 
-**Not fixed.** A content hash in every record would solve the failover, but it changes the log's format and still hides the replaced
-edits. Both histories have confirmed changes under one number, so a fix needs a restore that marks itself, as
-[manual-2](manual-2-disk-from-before-a-restore.md) does. The manual says to remove the node's `data` before it starts.
+**Fix:** A restore now [marks its change log](manual-2-disk-from-before-a-restore.md). A node neither lists nor serves an entry from before that mark if the active log
+has a record of its number, unless both logs have only pushes with the same summaries up to that number. Without a restore nothing is hidden, nor if the old disk has won.
 
-**Test:** `test_an_old_disk_serves_no_other_content_under_a_reused_version`, which is expected to fail.
+**Limits:** From the code, an old entry is still served once the log has dropped the record of its number, or if different pushes had equal summaries.
+A forced recovery that starts from stored rules has no mark.
+
+**Test:** `test_an_old_disk_serves_no_other_content_under_a_reused_version`.

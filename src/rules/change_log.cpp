@@ -109,6 +109,7 @@ ChangeLog decode_with_bitmaps(ByteView encoded, uint64_t version, OriginBitmaps&
   Bytes restored_versions;
   if (!decoder.is_at_end()) decoder(bitmaps.restored_version, restored_versions);
   log.restored_versions_by_hash = decode_versions(restored_versions);
+  if (!decoder.is_at_end()) decoder(log.restore_time);
   decoder.require_end();
   return log;
 }
@@ -126,6 +127,17 @@ void ChangeLog::add_record(ChangeRecord record) {
 
 bool ChangeLog::has_policy_record() const {
   return std::ranges::count(records, ChangeKind::kPolicy, &ChangeRecord::kind) != 0;
+}
+
+bool ChangeLog::has_requested_change() const {
+  return std::ranges::any_of(records, [](const ChangeRecord& record) {
+    return !record.summary.empty() && !record.summary.starts_with(kExpirySummaryPrefix);
+  });
+}
+
+const ChangeRecord* ChangeLog::find_record(uint64_t version) const {
+  const auto record = std::ranges::find(records, version, &ChangeRecord::version);
+  return record == records.end() ? nullptr : &*record;
 }
 
 bool ChangeLog::has_abandoned_change(const ChangeLog& earlier) const {
@@ -341,7 +353,7 @@ Bytes encode_change_log(const ChangeLog& log, const Spec& spec) {
   });
   return encode_fields(kChangeLogFormatVersion, log, bitmaps.is_edit, log.has_unknown_origins, log.was_copy_pushed,
                        log.renames, log.added_hash_count, log.unrecorded_version, bitmaps.is_set_by_push,
-                       bitmaps.restored_version, encode_versions(log.restored_versions_by_hash));
+                       bitmaps.restored_version, encode_versions(log.restored_versions_by_hash), log.restore_time);
 }
 
 ChangeLog decode_change_log(ByteView encoded, uint64_t version) {

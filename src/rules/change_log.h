@@ -19,6 +19,8 @@ enum class ChangeKind : uint8_t { kPolicy, kServers, kOverride };
 inline constexpr std::array<EnumName<ChangeKind>, 3> kChangeKindNames{
     {{"policy", ChangeKind::kPolicy}, {"servers", ChangeKind::kServers}, {"override", ChangeKind::kOverride}}};
 
+inline constexpr const char* kExpirySummaryPrefix = "expired ";
+
 struct ChangeRecord {
   uint64_t version = 0;
   uint64_t request_id = 0;
@@ -57,6 +59,8 @@ struct ChangeLog {
   uint64_t unrecorded_version = 1;
   /// The Origin::restored_version of each listed hash whose edit a rollback has restored.
   std::map<uint64_t, uint64_t> restored_versions_by_hash;
+  /// When a forced recovery started this log from `rules.toml`, in seconds since 1970, or else 0.
+  int64_t restore_time = 0;
 
   void add_record(ChangeRecord record);
   void add_replaced_item(uint64_t hash, Origin origin);
@@ -79,6 +83,10 @@ struct ChangeLog {
   /// Returns `hashes`, sorted, with all identities of each renamed server that has one among them.
   std::vector<uint64_t> expand_identities(std::vector<uint64_t> hashes) const;
   bool has_policy_record() const;
+  /// Returns whether a record is of a client's request, and not of the expiry of a rule.
+  bool has_requested_change() const;
+  /// Returns the record of `version`, or null.
+  const ChangeRecord* find_record(uint64_t version) const;
   /// Returns whether `earlier`, the log of a lower version, records a change that never took effect by this log.
   bool has_abandoned_change(const ChangeLog& earlier) const;
   bool may_have_change_after(uint64_t version, ChangeKind kind) const;

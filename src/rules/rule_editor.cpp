@@ -556,7 +556,7 @@ void RuleEditor::apply_operation(const SetMode& setting, Attempt& attempt) {
 void RuleEditor::apply_operation(const RemoveExpiredRules& /*operation*/, Attempt& attempt) {
   const auto names = remove_rules([&](const Rule& rule) { return has_expired(rule, attempt.record.time); });
   attempt.record.kind = ChangeKind::kOverride;
-  if (names) attempt.record.summary = "expired " + *names;
+  if (names) attempt.record.summary = kExpirySummaryPrefix + *names;
 }
 
 std::optional<std::string> RuleEditor::remove_rules(const std::function<bool(const Rule&)>& is_removed) {

@@ -68,7 +68,7 @@ def wait_for_rule_version(site: LocalCluster, version_min: int) -> None:
 
 @pytest.mark.parametrize("returning_name", ["tracker-1", "filter-2"])
 def test_a_disk_from_before_a_restore_undoes_no_change(
-    site: LocalCluster, nodes: NodeProcesses, returning_name: str, request: pytest.FixtureRequest
+    site: LocalCluster, nodes: NodeProcesses, returning_name: str
 ) -> None:
     names = list(site.get_nodes())
     change_rules(site, "add-server", BACKUP_SERVER, "udp/1")
@@ -85,7 +85,6 @@ def test_a_disk_from_before_a_restore_undoes_no_change(
     site.run("rules", "push", write_rules(site, 6, [PUSHED_SERVER]))
     nodes.start_nodes([returning_name])
     wait_for_rule_version(site, 8)
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="a restore reuses the epochs"))
     assert get_server_addresses(site) == [BACKUP_SERVER, NEW_SERVER, PUSHED_SERVER]
 
     # The returning node's history has other content under versions 3 to 8.
@@ -98,7 +97,7 @@ def test_a_disk_from_before_a_restore_undoes_no_change(
 
 @pytest.mark.parametrize("edit_count", [0, 1])
 def test_an_old_disk_serves_no_other_content_under_a_reused_version(
-    site: LocalCluster, nodes: NodeProcesses, edit_count: int, request: pytest.FixtureRequest
+    site: LocalCluster, nodes: NodeProcesses, edit_count: int
 ) -> None:
     """Version 3 of the restored cluster is its initial set, or with `edit_count` an edit of that set."""
     change_rules(site, "add-server", "198.51.100.10", "udp/1")
@@ -114,10 +113,45 @@ def test_an_old_disk_serves_no_other_content_under_a_reused_version(
     nodes.start_nodes(TRACKERS[:1])
     wait_for_rule_version(site, 4)
 
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="a restore reuses the versions"))
     assert site.send_admin_request(TRACKERS[0], "GET", "/v1/rules?version=3")[0] == 404
     assert site.run_json("rules", "rollback", "--confirm")["restored_version"] == 3
     assert get_server_addresses(site) == expected_servers
+
+
+def test_a_rollback_restores_the_set_of_a_disk_from_before_a_restore(site: LocalCluster, nodes: NodeProcesses) -> None:
+    for host in range(10, 30):  # Versions 2 to 21. The history omits the last ones of such a burst.
+        site.run("rules", "add-server", f"198.51.100.{host}", "udp/1")
+    old_servers = get_server_addresses(site)
+    site.stop()
+    nodes.recover_from_empty_disks(TRACKERS[:2] + FILTERS)
+    site.run("rules", "add-server", NEW_SERVER, "udp/1")
+    nodes.start_nodes(TRACKERS[2:])
+    wait_for_rule_version(site, 21)
+    assert get_server_addresses(site) == [NEW_SERVER]
+
+    wait_until(lambda: site.run("rules", "show", 21, expected_exit_code=None).returncode == 0)
+    site.run("rules", "rollback", 21, "--servers", "replace", "--confirm")
+    assert get_server_addresses(site) == old_servers
+
+
+def test_an_edit_after_a_start_without_the_data_volumes_erases_no_inventory(
+    site: LocalCluster, nodes: NodeProcesses, tmp_path: Path
+) -> None:
+    """No operator has given up the volumes, because every node answers and so no recovery is forced."""
+    for server in (BACKUP_SERVER, PUSHED_SERVER):
+        change_rules(site, "add-server", server, "udp/1")
+    site.stop()
+    (site.directory / "data").rename(tmp_path / "volumes")
+    nodes.start_nodes(TRACKERS + FILTERS)
+    site.wait_until_ready()
+    site.run("rules", "add-server", NEW_SERVER, "udp/1")
+
+    nodes.kill_nodes(TRACKERS[:1])
+    shutil.rmtree(site.directory / "data" / TRACKERS[0])
+    (tmp_path / "volumes" / TRACKERS[0]).rename(site.directory / "data" / TRACKERS[0])
+    nodes.start_nodes(TRACKERS[:1])
+    wait_for_rule_version(site, 3)
+    assert get_server_addresses(site) == [BACKUP_SERVER, PUSHED_SERVER]
 
 
 def test_a_rollback_restores_the_edits_that_an_old_disk_replaced(site: LocalCluster, nodes: NodeProcesses) -> None:

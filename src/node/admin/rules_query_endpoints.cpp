@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "io/clock.h"
+#include "node/admin/rule_history.h"
 #include "node/admin/rules_endpoints.h"
 #include "node/replica/rule_batch_editor.h"
 #include "replication/model/timing.h"
@@ -35,7 +36,7 @@ std::optional<replication::RuleSet> find_rule_version(AdminApi& api, std::option
   std::optional<replication::RuleSet> active = api.get_active_rules();
   if (!active) throw_missing_rules();
   if (!version || version == active->id.version) return active;
-  return api.get_rule_store().find_in_history(*version);
+  return find_earlier_version(api, *active, *version);
 }
 
 void send_rules(AdminApi& api, const HttpRequest& request, HttpResponse& response) {
@@ -56,12 +57,13 @@ void send_history(AdminApi& api, const HttpRequest& request, HttpResponse& respo
   request.refuse_unknown_parameters({});
   const replication::RuleSet running = api.get_active_rules().value_or(replication::RuleSet{});
   std::map<uint64_t, json, std::greater<>> entries;
-  for (const rules::ChangeRecord& record :
-       rules::decode_change_log(running.get_change_log(), running.id.version).records) {
+  const rules::ChangeLog log = rules::decode_change_log(running.get_change_log(), running.id.version);
+  for (const rules::ChangeRecord& record : log.records) {
     if (record.summary.empty()) continue;  // It only marks where the log begins.
     (entries[record.version] = rules::format_record_json(record))["has_content"] = false;
   }
   for (const replication::RuleSet& stored : api.get_rule_store().list_history()) {
+    if (stored.push_time <= log.restore_time && !find_earlier_version(api, running, stored.id.version)) continue;
     const json description =
         rules::format_record_json({.version = stored.id.version, .time = stored.push_time, .author = stored.author});
     entries.try_emplace(stored.id.version, description).first->second["has_content"] = true;

@@ -30,10 +30,12 @@ std::optional<replication::RuleSet> load_initial_rules(const std::filesystem::pa
                                   .author = replication::kInitialRulesAuthor,
                                   .push_time = std::time(nullptr),
                                   .content = std::make_shared<const Bytes>(rules::encode(spec))};
+    rules::ChangeLog log = rules::make_initial_log(spec);
     if (spec.version > 1 || rules::has_edit_records(spec)) {  // See RuleEditor::record_initial_file.
-      rule_set.change_log =
-          std::make_shared<const Bytes>(rules::encode_change_log(rules::make_initial_log(spec), spec));
+      rule_set.change_log = std::make_shared<const Bytes>(rules::encode_change_log(log, spec));
     }
+    log.restore_time = rule_set.push_time;
+    rule_set.restore_change_log = std::make_shared<const Bytes>(rules::encode_change_log(log, spec));
     return rule_set;
   } catch (const Error& error) {
     spdlog::error("{}. If the cluster has no rule set yet, fix the file and run `seawall rules push`", error.what());

@@ -18,6 +18,12 @@ class RestoreTest : public testing::TestWithParam<NodeId> {
   };
 
   void SetUp() override {
+    const auto restore_log = std::make_shared<const Bytes>(1, 255);
+    cluster.options.initial_rules.value().restore_change_log = restore_log;
+    cluster.read_restore_mark = [restore_log](const RuleSet& rule_set) {
+      const bool is_restored = std::ranges::equal(rule_set.get_change_log(), *restore_log);
+      return RestoreMark{.time = is_restored ? 1 : 0, .has_requested_change = rule_set.content->size() > 1};
+    };
     cluster.start_all();
     cluster.start_node(cluster.get_primary());  // Raises the view.
     for (const uint8_t value : {1, 2, 3}) run_edit(value);
@@ -67,8 +73,50 @@ TEST_P(RestoreTest, DiskFromBeforeARestoreUndoesNoEdit) {
   run_edit(4);
   start_from_disk(GetParam(), old_disk);
   wait_for_convergence();
-  const bool keeps_edit = runs_content_everywhere({0, 4});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_edit), "keeps_edit");
+  EXPECT_TRUE(runs_content_everywhere({0, 4}));
+}
+
+TEST_P(RestoreTest, DiskFromBeforeARestoreUndoesNoEditWhenItsNodeCrashes) {
+  run_edit(4);
+  for (Duration uptime = 1ms; uptime < 40ms; uptime += 1ms) {
+    start_from_disk(GetParam(), old_disk);
+    cluster.run_for(uptime);
+    cluster.kill_node(GetParam());
+    cluster.run_for(4s);
+  }
+  start_from_disk(GetParam(), old_disk);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.are_all_ready(); }, 5min));
+  EXPECT_TRUE(runs_content_everywhere({0, 4}));
+}
+
+TEST_P(RestoreTest, DiskFromBeforeARestoreUndoesNoEditWhenThePrimaryFails) {
+  run_edit(4);
+  start_from_disk(GetParam(), old_disk);
+  for (Duration delay = 1ms; delay < 40ms; delay += 1ms) {
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.get_node(0).get_status().primary.has_value(); }));
+    const NodeId primary = cluster.get_primary();
+    cluster.run_for(delay);
+    for (const auto& [id, node] : cluster.nodes) {
+      if (id != primary) cluster.cut_link(primary, id);
+    }
+    cluster.run_for(500ms);
+    cluster.cut_links.clear();
+  }
+  wait_for_convergence();
+  EXPECT_TRUE(runs_content_everywhere({0, 4}));
+}
+
+TEST_P(RestoreTest, RulesFromBeforeARestoreUndoNoEditThatTheImagesLack) {
+  run_edit(4);
+  cluster.run_for(1s);
+  std::map<NodeId, Disk> disks{{GetParam(), {.rules = old_disk.rules}}};
+  for (const auto& [id, node] : cluster.nodes) disks[id] = read_disk(id);
+  run_edit(5);
+  for (const auto& [id, node] : cluster.nodes) disks[id].rules = node->running_rules;
+  cluster.nodes.clear();
+  for (const auto& [id, disk] : disks) start_from_disk(id, disk);
+  wait_for_convergence();
+  EXPECT_TRUE(runs_content_everywhere({0, 4, 5}));
 }
 
 TEST_P(RestoreTest, DiskFromBeforeARestoreUndoesNoEditAndNoSessionAtAPowerCycle) {
@@ -81,7 +129,11 @@ TEST_P(RestoreTest, DiskFromBeforeARestoreUndoesNoEditAndNoSessionAtAPowerCycle)
   for (const auto& [id, disk] : disks) start_from_disk(id, disk);
   wait_for_convergence();
   const bool keeps_changes = runs_content_everywhere({0, 4}) && cluster.get_node(3).get_status().counts.total == 5;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_changes), "keeps_changes");
+  if (GetParam() < kVoterCount) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_changes), "keeps_changes");
+  } else {
+    EXPECT_TRUE(keeps_changes);
+  }
 }
 
 TEST_P(RestoreTest, NewerDiskReplacesAnUnchangedBackup) {

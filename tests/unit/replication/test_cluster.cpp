@@ -74,7 +74,8 @@ uint64_t TestNode::draw_random() { return cluster_.random(); }
 void TestNode::load_rules(const RuleSet& rule_set) {
   inputs_.emplace_back([this, rule_set](Instant) {
     const auto limits =
-        rule_set.content->empty() || !can_load_rules ? nullptr : std::make_shared<const SessionLimits>(cluster_.limits);
+        rule_set.content->empty() || !can_load_rules ? nullptr : std::make_shared<SessionLimits>(cluster_.limits);
+    if (limits) limits->restore = cluster_.read_restore_mark(rule_set);
     replica.on_rules_loaded(rule_set.id, limits, "the rule set is empty");
   });
 }
@@ -98,8 +99,9 @@ void TestNode::edit_rules(const RuleEditBatch& batch) {
     ++version;
   }
   RuleEditOutcome outcome{batch.id, {}, std::vector<RequestResult>(batch.edits.size())};
+  const SharedBytes change_log = batch.base.change_log ? batch.base.change_log : content;
   if (version != batch.base.id.version)
-    outcome.rule_set = {make_rule_set_id(version, *content), "", 0, content, content};
+    outcome.rule_set = {make_rule_set_id(version, *content), "", 0, content, change_log};
   inputs_.emplace_back([this, outcome](Instant) { replica.on_rules_edited(outcome); });
 }
 
