@@ -355,3 +355,23 @@ def test_a_generated_file_marks_no_server_as_edited(tmp_path: Path) -> None:
     text = run_seawall("rules", "import", tmp_path / "servers.csv", "--rules", tmp_path / "policy.toml").stdout
     assert "198.51.100.20" in text
     assert "[edited]" not in text
+
+
+def test_replacing_the_servers_of_a_shared_address_needs_confirmation(cluster: LocalCluster, tmp_path: Path) -> None:
+    servers = (f'[[server]]\nname = "game-{port}"\naddress = "{SERVER}"\nservices = "udp/{port}"\n' for port in (1, 2))
+    cluster.run("rules", "push", write_rules(tmp_path, 100, "".join(servers)), "--confirm")
+    import_sessions(cluster, tmp_path, 1)
+
+    def replace_servers(removed_servers: list[str]) -> int:
+        edit = {"remove": removed_servers, "add": [{"name": "game-3", "address": SERVER, "services": ["udp/3"]}]}
+        return cluster.send_admin_request("tracker-1", "POST", "/v1/rules/servers", edit)[0]
+
+    assert replace_servers(["game-1", "game-2"]) == 409
+    assert replace_servers([SERVER]) == 409
+
+    # A removal alone closes ports only if the prefix does not open them.
+    path = tmp_path / "pushed.toml"
+    path.write_text(path.read_text().replace("version = 100", "version = 101").replace("udp/*", "udp/3"))
+    cluster.run("rules", "push", path)
+    assert "established sessions" in cluster.run("rules", "remove-server", SERVER, expected_exit_code=1).stderr
+    cluster.run("rules", "remove-server", SERVER, "--confirm")
