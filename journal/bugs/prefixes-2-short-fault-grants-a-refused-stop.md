@@ -17,4 +17,4 @@ could then restart no voter.
 **Still open:** A stop that is first decided while the quorum is already lost is granted, with a warning in the log. Drained nodes count for the quorum, so
 killing them instead of stopping them can lose it, as any crash can.
 
-**Test:** `RefusedStopTest`.
+**Tests:** `RefusedStopTest`. `StopThatBeginsDuringAFilterRestartKeepsTheInsertQuorum` shows the open case, and is expected to fail.
