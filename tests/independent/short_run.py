@@ -1,14 +1,21 @@
 """Runs the check from pytest, at a load that two cores sustain."""
 
 import os
+import pickle
 import re
 import subprocess
 from pathlib import Path
 
 import pytest
 
+from .record import Record
+
 BINARY = Path(__file__).parents[2] / os.environ.get("SEAWALL_BUILD_DIRECTORY", "build") / "seawall"
 LOAD = "--background-sessions 5000 --imports-per-second 200 --joins-per-second 40 --flood-packets-per-second 3000"
+
+
+def load_record(directory: Path) -> Record:
+    return pickle.loads((directory / "record.pickle").read_bytes())
 
 
 def run_episodes(directory: Path, arguments: str, timeout: float = 150) -> subprocess.CompletedProcess[str]:

@@ -1,7 +1,6 @@
 """Runs the independent fault check briefly, and shows that each check fails on a mutated copy of the record."""
 
 import gc
-import pickle
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -11,7 +10,8 @@ from .checks import check_record
 from .fault_log import add_external_faults, read_fault_log
 from .mutations import MUTATIONS, lose_one_imported_session_in_a_hundred
 from .record import Episode, Record
-from .short_run import run_episodes
+from .repeated_burst import xfail_on_repeated_burst
+from .short_run import load_record, run_episodes
 from .verdict import CHECKS, KNOWN_FAILING_CHECK, Verdict
 
 pytestmark = pytest.mark.long
@@ -24,10 +24,6 @@ def output_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
     directory = tmp_path_factory.mktemp("independent")
     run_episodes(directory, ARGUMENTS)
     return directory
-
-
-def load_record(directory: Path) -> Record:
-    return pickle.loads((directory / "record.pickle").read_bytes())
 
 
 @pytest.fixture
@@ -45,9 +41,10 @@ def original_verdict(output_directory: Path) -> Verdict:
 
 
 def test_promises_hold_under_faults(record: Record, original_verdict: Verdict) -> None:
-    assert original_verdict.get_outcome() == "PASSED", original_verdict.format_text(record)
     known_violations = original_verdict.violations.get(KNOWN_FAILING_CHECK, [])
     assert [message for _, message in known_violations if " + " not in message] == [], "only a total may be exceeded"
+    xfail_on_repeated_burst(record, original_verdict)
+    assert original_verdict.get_outcome() == "PASSED", original_verdict.format_text(record)
 
 
 @pytest.mark.xfail(

@@ -22,6 +22,27 @@ TEST(KnownBudgetIssues, RestartsOfAFilterAddNoBurst) {
                           "admitted_count");
 }
 
+TEST(KnownBudgetIssues, ServerTotalHoldsWhenAFloodResumes) {
+  constexpr int kFlowRate = 200;
+  constexpr int kFloodRate = 900;
+  TestFilter test(
+      "[[server]]\naddress = '203.0.113.10'\nservices = ['udp/2000', 'udp/2002', 'udp/2004']\n"
+      "[limits.default]\nflows_per_second = " +
+      std::to_string(kFlowRate));
+  const auto count_admitted_flows = [&](int packet_rate, Duration duration) {
+    return test.send_traffic(packet_rate, duration, [](uint32_t number) {
+      return make_udp(make_spoofed_address(number), 1024, kServer, 2000 + number % 3 * 2);
+    })[Reason::kAdmitted];
+  };
+  count_admitted_flows(kFloodRate, 10s);
+  EXPECT_LE(count_admitted_flows(kFloodRate, 1s), kFlowRate * (1 + 1) + 4);
+  count_admitted_flows(kFloodRate / 10, 3s);
+  const int admitted_count = count_admitted_flows(kFloodRate, 500ms);
+  constexpr double kBound = kFlowRate * (0.5 + 1) + 4;
+  EXPECT_LE(admitted_count, kBound + kFlowRate);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(admitted_count, kBound), "admitted_count");
+}
+
 /// The bound of release 0.1.0, whose buckets started empty.
 TEST(KnownBudgetIssues, FilterStartsWithoutABurst) {
   TestFilter test("[limits.default]\nflows_per_second = 1000");
