@@ -113,8 +113,13 @@ def build_spoofed_datagram(server: str, protocol: int, source_port: int, port: i
 
 
 def send_flood(tunnel_address: str, tcp_server: str, udp_server: str) -> None:
-    """Runs on the router and sends into its tunnel: three times each server's budget, and reflection."""
-    senders = itertools.cycle([socket.socket(type=socket.SOCK_DGRAM) for _ in range(64)])
+    """Runs on the router and sends into its tunnel: SYNs at three times the budget, invalid UDP, and reflection.
+
+    Each UDP service gets 750 packets per second, and a filter needs a fifth of them to detect the flood.
+    The router hashes each sender to a random filter, so 512 senders give each filter 33% with a deviation of 2%.
+    """
+    senders = itertools.cycle([socket.socket(type=socket.SOCK_DGRAM) for _ in range(512)])
+    os.nice(-15)  # Otherwise the nodes, which raise their priority, starve the flood on busy cores.
     start_time = time.monotonic()
     for round_index in itertools.count():
         source_port = random.randrange(1024, 65536)

@@ -4,7 +4,6 @@ import os
 import re
 import signal
 
-import pytest
 from applications import Client, start_clients, start_peer, start_servers
 from local_cluster import wait_until
 from namespace import Process
@@ -50,7 +49,6 @@ def start_flood(site: RoutedSite) -> Process:
     return flood
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a filter rarely counts no invalid_first_packet")
 def test_clients_join_during_a_flood_and_survive_a_crash_and_an_upgrade(site: RoutedSite) -> None:
     teeworlds_server = start_servers(site)
     site.deploy_seawall("enforce")
@@ -89,7 +87,6 @@ def test_clients_join_during_a_flood_and_survive_a_crash_and_an_upgrade(site: Ro
     wait_until(lambda: late_client.read_log().startswith("0\n"))
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a filter rarely counts no invalid_first_packet")
 def test_clients_from_before_the_deployment_survive_observe_and_enforce(site: RoutedSite) -> None:
     teeworlds_server = start_servers(site)
     clients = connect_clients(site, teeworlds_server)
