@@ -1,4 +1,4 @@
-# sources-1: with `rp_filter=1`, a diversion rule without an exemption drops all IPv4 replies (open)
+# sources-1: with `rp_filter=1`, a diversion rule without an exemption drops all IPv4 replies
 
 **Found by:** a model tester (sources). It is a regression of the fix of [lobbies-3](lobbies-3-strict-check-ignores-iif-rules.md).
 bee88f8 does not have it. Release 0.1.0 dropped the replies with any diversion rule.
@@ -9,6 +9,6 @@ and in 2 of 6 concurrent runs of `divert` by one copy of the script per uplink.
 
 **Cause:** The reverse look-up in the `forward` hook finds every diversion, but only those that `list_diversions` prints are exempt.
 
-**Proposed fix:** Add `fib saddr oifname != INTERFACE` to the drop rule. That look-up has no `iif`, so it ignores diversions.
+**Fix:** Add `fib saddr oifname != INTERFACE` to the drop rule. That look-up has no `iif`, so it ignores diversions.
 
-**Test:** `test_replies_pass_a_diversion_rule_for_a_second_uplink` is expected to fail.
+**Test:** `test_replies_pass_a_diversion_rule_for_a_second_uplink`.

@@ -1,4 +1,4 @@
-# sources-2: an altname as `uplink_interface` disables the uplink's firewall rules (open)
+# sources-2: an altname as `uplink_interface` disables the uplink's firewall rules
 
 **Found by:** a model tester (sources). Release 0.1.0 and bee88f8 have it too.
 
@@ -8,6 +8,6 @@ behind the servers' interface. With the primary name, neither happened.
 
 **Cause:** `ip` and `tc` resolve altnames. nftables compares `iifname` and `oifname` with the primary name only.
 
-**Proposed fix:** Resolve the three interface names with `ip -brief link show` when the script starts. An interface that does not exist yet keeps its configured name.
+**Fix:** Resolve the three interface names with `ip -brief link show` when the script starts. An interface that does not exist yet keeps its configured name.
 
-**Test:** `test_an_uplink_altname_admits_no_protected_source` is expected to fail.
+**Test:** `test_an_uplink_altname_admits_no_protected_source`.

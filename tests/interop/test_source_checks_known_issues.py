@@ -1,4 +1,4 @@
-"""Known issues of the README in the router's checks of a packet's source. routed_site.py draws the network."""
+"""The router's source checks, and their known issues of the README. routed_site.py draws the network."""
 
 import socket
 
@@ -12,7 +12,7 @@ TIMEOUT_SECONDS = 3
 ETHER_TYPE_IPV4 = 0x0800
 
 
-def test_replies_pass_a_diversion_rule_for_a_second_uplink(site: RoutedSite, request: pytest.FixtureRequest) -> None:
+def test_replies_pass_a_diversion_rule_for_a_second_uplink(site: RoutedSite) -> None:
     site.router.run_script("sysctl -q net.ipv4.conf.all.rp_filter=1; ip link add wan up type bridge")
     site.router.run_command("bash", write_edited_script(site, uplink_interface="wan"), "create")
     server, client = bind_socket(site.servers, UDP_SERVER), bind_socket(site.internet, CLIENT_ADDRESSES[0])
@@ -20,13 +20,12 @@ def test_replies_pass_a_diversion_rule_for_a_second_uplink(site: RoutedSite, req
     assert client.recv(100) == b"before"
 
     site.router.run_script("ip rule add priority 1000 iif uplink to 198.51.100.0/24 lookup 100")
-    request.applymarker(pytest.mark.xfail(raises=TimeoutError, strict=True, reason="the rule has no exemption"))
     client.settimeout(TIMEOUT_SECONDS)
     server.sendto(b"after", client.getsockname())
     assert client.recv(100) == b"after"
 
 
-def test_an_uplink_altname_admits_no_protected_source(site: RoutedSite, request: pytest.FixtureRequest) -> None:
+def test_an_uplink_altname_admits_no_protected_source(site: RoutedSite) -> None:
     site.router.run_script(f"""
         sysctl -q net.ipv4.conf.{{all,uplink}}.rp_filter=0
         ip link property add dev uplink altname wan
@@ -36,7 +35,6 @@ def test_an_uplink_altname_admits_no_protected_source(site: RoutedSite, request:
     receiver = bind_socket(site.servers, "100.64.0.9")
     bind_socket(site.internet, "198.51.100.99").sendto(b"forged", receiver.getsockname())
     bind_socket(site.internet, CLIENT_ADDRESSES[0]).sendto(b"routed", receiver.getsockname())
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="iifname ignores altnames"))
     assert receiver.recv(100) == b"routed"
 
 
