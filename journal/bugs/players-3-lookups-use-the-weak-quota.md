@@ -14,4 +14,6 @@ port within the evidence's lifetime of 150 s, which should fill the quota from a
 **Not built:** Requiring traffic without a pause would give no session to clients at those ports that only send keepalives. A separate quota would change
 the replicated counts of each port.
 
+**Reduced:** Since the fix of [sockets-5](sockets-5-lookups-fill-the-quota-of-unlisted-ports.md), weak look-ups take only about half of the unreserved quota.
+
 **Tests:** `KnownConfirmerIssues.GivesNoSessionToALookupWithTwoQueriesOnOneSocket` and `LookupsThatReuseAPortGetNoSession` are expected to fail.

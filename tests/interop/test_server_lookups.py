@@ -2,7 +2,6 @@
 
 import socket
 
-import pytest
 from linked_cluster import open_socket
 from local_cluster import wait_until
 from routed_site import CLIENT_ADDRESSES, TCP_SERVER, UDP_SERVER, RoutedSite
@@ -19,9 +18,7 @@ def exchange_two_requests(site: RoutedSite, remote: socket.socket) -> None:
         remote.sendto(*remote.recvfrom(100))
 
 
-def test_lookups_leave_a_session_for_a_flow_from_an_unlisted_port(
-    site: RoutedSite, request: pytest.FixtureRequest
-) -> None:
+def test_lookups_leave_a_session_for_a_flow_from_an_unlisted_port(site: RoutedSite) -> None:
     site.deploy_seawall("enforce")
     path = site.cluster_directory / "rules.toml"
     tables = path.read_text().partition("\n")[2]
@@ -40,5 +37,4 @@ def test_lookups_leave_a_session_for_a_flow_from_an_unlisted_port(
     wait_until(lambda: list(site.get_proofs().values()).count("strong") > CONNECTION_COUNT // 2)
 
     exchange_two_requests(site, bind_socket(site.internet, CLIENT_ADDRESSES[0], 27017))
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="look-ups fill the weak quota"))
     wait_until(lambda: any(client.endswith(":27017") for client, _ in site.get_proofs()), 2)
