@@ -15,5 +15,6 @@ the loss is under 1% at the default size.
 | List only in some segments | The segments before the oldest list would omit active blocks |
 | Use fewer, larger segments | More than 1/32 is deleted at once, and the worst case still loses about 40% |
 | Compress the list, or store an unchanged one once in its own file | It needs a new format version |
+| List rarely, and infer earlier blocks from the next list and the end events | A tracker that crashes before its next list omits the blocks that ended during its downtime |
 
 **Test:** `test_timed_blocks_do_not_displace_the_sessions_of_a_small_history`, which is expected to fail.

@@ -7,7 +7,10 @@ ended 4.4 to 4.6 s before that packet in 5 of 5 runs, and was right in 2 runs wi
 
 **Cause:** From reading: the hit was only a dirty bit, which the crash loses. The hold protects the session, but `HistoryQuery` still ends the range at the replicated `active_until`.
 
-**Fix:** None yet. The range of a session that was live when a member was lost could extend to that loss, as [transfers-2](transfers-2-last-packet-at-a-cut-off-filter.md)
-extends its start. That would widen the range of every session that is idle at a crash.
+**Fix:** No session expires within a timeout of its last packet, so if a hold delayed the expiry, the range ends one timeout before it. A live session's range ends `now`
+during a hold. The query reads both from the recorded horizons. Using `member_lost` events instead would miss recoveries, and lost nodes that routers still use.
 
-**Test:** `test_range_contains_a_last_packet_at_a_filter_that_crashes` in `tests/system/test_known_last_packet_issues.py`, marked as expected to fail.
+**Cost:** The range is wider for every session that is idle from before a crash until the end of the hold. The format is unchanged. A live session's range can still end
+early until 2 s after the loss is declared.
+
+**Tests:** `test_range_contains_a_last_packet_at_a_filter_that_crashes` and `HoldHistoryTest`.

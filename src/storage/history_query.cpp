@@ -15,6 +15,10 @@ constexpr int32_t kSampleTickStepMax = 5;
 constexpr int32_t kAbsenceMarginTicks = 2;
 /// A change of class sets `active_until` at most a whole timeout plus this many ticks ahead.
 constexpr int32_t kClassChangeMarginTicks = 16;
+/// Without a hold, a horizon lags by one tick more than the timeout, which a block records rounded down.
+constexpr int32_t kHorizonMarginTicks = 2;
+/// A hold that has ended early still delays expiry by this much.
+constexpr int32_t kEndedHoldDelayTicks = 6;
 
 /// A packet extends `active_until` by 2 ticks plus at most half of `timeout_ticks`.
 Tick compute_earliest_packet_tick(Tick active_until, int32_t timeout_ticks) {
@@ -117,6 +121,7 @@ void HistoryQuery::add_block(const HistoryBlock& block) {
     SessionRecord record = take_open_record(entry);
     const auto expiry = find_sample([&](const ExpiryClock& clock) { return clock.is_expired(entry.value); });
     record.end = expiry == samples_.end() ? block.time : expiry->time;
+    if (!record.last_activity_max) record.last_activity_max = record.end;
     add_record(record);
   }
   entries_.clear();
@@ -172,11 +177,28 @@ SessionRecord HistoryQuery::take_open_record(const SessionEntry& entry) {
     record.last_activity_min = std::prev(after)->time;
   }
   record.last_activity_min = std::max(record.last_activity_min, record.start);
-  if (const auto sample = find_sample([&](const ExpiryClock& clock) { return clock.tick >= latest; });
-      sample != samples_.end()) {
-    record.last_activity_max = sample->time;
-  }
+  record.last_activity_max = find_last_activity_max(entry.value);
   return record;
+}
+
+std::optional<WallTime> HistoryQuery::find_last_activity_max(const SessionValue& value) const {
+  Tick latest = value.active_until;
+  int32_t timeout = timeouts_[value.timeout_class];
+  // A shorter timeout applies only after the old one has elapsed.
+  for (const auto& [timeouts, end_tick] : earlier_timeouts_) {
+    const int32_t old_timeout = timeouts[value.timeout_class];
+    if (end_tick + old_timeout >= latest) timeout = std::max(timeout, old_timeout);
+  }
+  // A lost node may have had an unreported packet. The hold then delays the expiry until a timeout after that packet.
+  const auto expiry = find_sample([&](const ExpiryClock& clock) { return clock.is_expired(value); });
+  if (timeout > 0 && expiry != samples_.begin()) {
+    const ExpiryClock& clock = std::prev(expiry)->clock;
+    const int32_t delay_ticks = clock.tick - clock.horizons[value.timeout_class] - timeout - kHorizonMarginTicks;
+    if (delay_ticks > kEndedHoldDelayTicks && expiry == samples_.end()) return std::nullopt;
+    if (delay_ticks > 0) latest = std::max(latest, clock.tick - timeout);
+  }
+  const auto sample = find_sample([&](const ExpiryClock& clock) { return clock.tick >= latest; });
+  return sample == samples_.end() ? std::nullopt : std::optional(sample->time);
 }
 
 void HistoryQuery::add_live_session(const SessionEntry& entry) {

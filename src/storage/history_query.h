@@ -95,6 +95,8 @@ class HistoryQuery {
   void update_gaps(const HistoryBlock& block);
   SessionRecord make_record(const SessionKey& key, const SessionStart& start) const;
   SessionRecord take_open_record(const SessionEntry& entry);
+  /// Returns the latest time of the last packet of a session with `value`, or nothing if that is the present.
+  std::optional<WallTime> find_last_activity_max(const SessionValue& value) const;
   void check_record_count() const;
   void add_record(const SessionRecord& record);
   /// Returns the first sample that satisfies `is_reached`, which must be monotonic, or the end.

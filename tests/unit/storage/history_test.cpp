@@ -127,6 +127,43 @@ TEST_F(HistoryTest, GapLastsFromTheLastRecordUntilTheTableIsVerified) {
   }
 }
 
+class HoldHistoryTest : public HistoryTest {
+ protected:
+  /// The session is active until 30 s, and is live or has ended at `query_second`. A hold starts at 40 s.
+  static std::optional<WallTime> find_last_activity_max(int hold_seconds, int query_second, int32_t new_timeout = 40) {
+    const SessionEntry entry{kKey, {get_tick(30), ProofLevel::kStrong}};
+    HistoryQuery query({}, kEpoch, kEpoch + 1h);
+    HistoryBlock block;
+    for (int second = 0; second <= query_second; ++second) {
+      block = make_block(second);
+      block.timeouts = {second < 25 ? 40 : new_timeout};
+      block.clock.horizons = {get_tick(second < 40 + hold_seconds ? std::min(second, 40) : second) - 41};
+      if (second == query_second && block.clock.is_expired(entry.value)) {
+        encode_entries(std::array{entry}, block.ended_entries);
+      }
+      query.add_block(block);
+    }
+    if (block.ended_entries.empty()) query.add_live_session(entry);
+    return query.take_records().at(0).last_activity_max;
+  }
+};
+
+TEST_F(HoldHistoryTest, RangeIncludesTheStartOfAHoldThatDelayedTheExpiry) {
+  EXPECT_EQ(find_last_activity_max(23, 70), kEpoch + 42s);
+  EXPECT_EQ(find_last_activity_max(23, 45), std::nullopt);
+}
+
+TEST_F(HoldHistoryTest, RangeEndsAtActiveUntilWithoutAHold) {
+  for (const int32_t new_timeout : {40, 8}) {
+    EXPECT_EQ(find_last_activity_max(0, 70, new_timeout), kEpoch + 30s);
+    EXPECT_EQ(find_last_activity_max(0, 45, new_timeout), kEpoch + 30s);
+  }
+}
+
+TEST_F(HoldHistoryTest, HoldThatEndsBeforeTheExpiryDoesNotExtendTheRange) {
+  EXPECT_EQ(find_last_activity_max(5, 70), kEpoch + 30s);
+}
+
 class ClassChangeHistoryTest : public HistoryTest {
  protected:
   /// The session's only packet is at 10 s, and a later change to class 0 has raised its active_until.

@@ -7,7 +7,6 @@ import time
 from collections.abc import Callable
 from datetime import datetime
 
-import pytest
 from local_cluster import LocalCluster, pause_process, wait_until
 from probe_network import Network
 
@@ -15,9 +14,7 @@ RULES = 'version = 1\n[timeouts]\ntcp = "4s"\n[[protected]]\nprefix = "198.51.10
 CLIENT_PORT = 5000
 
 
-def test_range_contains_a_last_packet_at_a_filter_that_crashes(
-    create_cluster: Callable[..., LocalCluster], request: pytest.FixtureRequest
-) -> None:
+def test_range_contains_a_last_packet_at_a_filter_that_crashes(create_cluster: Callable[..., LocalCluster]) -> None:
     cluster = create_cluster("--filters", 2)
     (cluster.directory / "rules.toml").write_text(RULES)
     cluster.start()
@@ -43,5 +40,4 @@ def test_range_contains_a_last_packet_at_a_filter_that_crashes(
             os.kill(pid, signal.SIGCONT)
     cluster.wait_until_ready()
     (session,) = wait_until(lambda: [row for row in cluster.run_json("sessions", "history")["sessions"] if row["end"]])
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=False, reason="a crash loses unreported hits"))
     assert datetime.fromisoformat(session["last_activity_max"]).timestamp() - packet_time > -1
