@@ -21,8 +21,8 @@ that was off during a restore, whose ended sessions must not return. The second 
 voter whose image includes that view resubmits. It waits up to 1.5 s for the other voters' replies, because the donor may connect first. `ImageStore` also renames
 an image that shares no view with its successor. It compares the two files, so that also covers a warm start, which never reads the image.
 
-**Cost of that:** The third voter resubmits too, because a commit may be only in the first and third images. If it returns much later, sessions that have expired
-again get one more timeout. A renamed file stays until the operator removes it. Replies have one more field, in the unreleased wire version 2.
+**Cost of that:** The third voter resubmits too, because a commit may be only in the first and third images.
+[returns-1](returns-1-outdated-image-revives-sessions.md) keeps that from reviving expired sessions. A renamed file stays until the operator removes it. Replies have one more field, in the unreleased wire version 2.
 
 **Limit:** Sessions that only the first image has stay in its file, as do all if each voter restarts before the next returns. `docs/backup.md` says how to get them back.
 

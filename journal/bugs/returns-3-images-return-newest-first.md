@@ -1,4 +1,4 @@
-# returns-3: two images that return newest first are both discarded (open)
+# returns-3: two images that return newest first are both discarded (partly open)
 
 **Found by:** a model tester (returns).
 
@@ -7,6 +7,12 @@ None of the 1,000 stored sessions returned (3 of 3 runs). They returned with the
 
 **Cause:** `Store::compare_image` needs the first image's last view in the second image. This is a gap in commit 5788e53, before which every order lost the sessions.
 
-**Not fixed:** The first voter could name its image's first view too. That needs the fix of [returns-1](returns-1-outdated-image-revives-sessions.md), and has not been tried.
+**Fix:** The first voter names all of its image's views, and either image may include the other's last one. [returns-1](returns-1-outdated-image-revives-sessions.md)
+makes the older image safe to resubmit, and states the cost.
 
-**Test:** `test_two_images_that_return_newest_first_keep_their_sessions` is expected to fail.
+**Limit:** The original case had a second cause, and still ends without its sessions after two voters: the primary is killed right after the import, so they are
+evidently only in the first image. With 1.5 s before the kill, all 1,000 return with the fix and none without it. Sessions that only the first image has return
+with the third voter or from the kept file, as `docs/backup.md` says. Holding them in the first voter's memory indefinitely was not tried.
+
+**Tests:** `test_two_images_that_return_newest_first_keep_their_sessions`, `ReturningImageTest.SecondImageIsKeptIfItLacksTheLastViewOfTheFirst` and
+`UnrelatedImageTest.FirstImageAddsItsSessionsIfItIsRestoredAgain`. `SessionsThatOnlyTheFirstImageHasReturnWithTheSecond` is expected to fail.

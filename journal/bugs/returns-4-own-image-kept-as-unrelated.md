@@ -1,4 +1,4 @@
-# returns-4: a voter keeps its own image as an unrelated one (open)
+# returns-4: a voter keeps its own image as an unrelated one
 
 **Found by:** a model tester (returns).
 
@@ -7,7 +7,9 @@ After 5 failovers, none did. No node removes such a file.
 
 **Cause:** Commit 5788e53. `read_view_chain` reads only the views of an image's snapshot, not those of its log, and the new snapshot remembers only 64.
 
-**Not fixed:** `preserve_unrelated_image` could skip an image whose version the new chain has forgotten, as `Store::has_unrelated_image` does, or read the log's views too.
-Neither has been tried.
+**Fix:** `preserve_unrelated_image` and `Store::has_unrelated_image` share one rule: an image whose version the new chain has forgotten may be an ancestor.
+After 70 failovers, no voter keeps a copy.
 
-**Test:** `KnownImageIssues.RewriteAfter64ViewsKeepsNoCopyOfTheImage` is expected to fail.
+**Cost:** An unrelated image with a lower view is not kept either, if the site has had 64 views before it returns.
+
+**Test:** `ImageStoreTest.RewriteAfter64ViewsKeepsNoCopyOfTheImage`.

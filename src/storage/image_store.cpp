@@ -34,7 +34,7 @@ void preserve_unrelated_image(const DataDirectory& directory, const std::string&
   const std::optional<replication::ViewChain> new_chain = read_view_chain(directory, new_name);
   FileSystem& file_system = directory.get_file_system();
   if (!new_chain) throw Error("cannot read the first record of {}", file_system.get_path(new_name));
-  if (new_chain->is_related(*old_chain)) return;
+  if (new_chain->may_descend_from(*old_chain)) return;
   const replication::Version& version = old_chain->tip;
   const std::string name = fmt::format("{}-unrelated-{:016x}-{}", kCommittedName, version.view.id, version.index);
   file_system.rename_file(kCommittedName, name);

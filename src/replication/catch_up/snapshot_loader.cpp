@@ -70,8 +70,7 @@ bool SnapshotLoader::prepare_store(const SnapshotStart& start) {
     // One that has already returned may connect later than the donor.
     const auto is_unheard = [this](NodeId voter) { return peers_.get_peer(voter).answered_poll_time == kNever; };
     if (unrelated_since_ == kNever) unrelated_since_ = clock_.get_now();
-    if (!store_.has_shared_image() && clock_.is_recent(unrelated_since_, kStallTimeout) &&
-        std::ranges::any_of(peers_.get_voters(), is_unheard)) {
+    if (clock_.is_recent(unrelated_since_, kStallTimeout) && std::ranges::any_of(peers_.get_voters(), is_unheard)) {
       return false;
     }
   }

@@ -11,6 +11,7 @@
 #include "replication/model/environment.h"
 #include "replication/model/records.h"
 #include "replication/model/state.h"
+#include "replication/model/unrelated_image.h"
 #include "replication/model/version_2_field.h"
 
 namespace seawall::replication {
@@ -153,7 +154,7 @@ struct Reply {
   Instant poll_send_time;
   uint64_t digest = 0;  ///< At `summary.applied`.
   SiteHealth site;
-  Version2Field<View> discarded_view;  ///< See Store::get_discarded_view.
+  Version2Field<UnrelatedImage> replaced_image;  ///< Sent only to a node that has not been verified yet.
   std::optional<StreamStatus> stream;
   Version2Field<std::vector<uint64_t>> extra_set_ids;   ///< See LocalState::extra_set_ids.
   Version2Field<std::vector<uint64_t>> copied_set_ids;  ///< See LocalState::copied_set_ids.
@@ -211,6 +212,7 @@ struct FenceAnswer {
   /// The newest version from which the node holds sessions, even during a snapshot. Unset for a disk image.
   Version merged;
   std::vector<ByteView> uncommitted_batch_messages;
+  Version2Field<ViewChain> chain;  ///< The ancestry of `summary.applied`.
 };
 
 /// The primary has resigned and asks the receiver to start an election at once.

@@ -14,8 +14,10 @@ bool ViewChain::contains(const Version& version) const {
   return false;
 }
 
+bool ViewChain::has_view(const View& view) const { return std::ranges::find(links, view, &Link::view) != links.end(); }
+
 bool ViewChain::is_related(const ViewChain& other) const {
-  return std::ranges::find_first_of(links, other.links, {}, &Link::view, &Link::view) != links.end();
+  return std::ranges::any_of(other.links, [this](const Link& link) { return has_view(link.view); });
 }
 
 void ViewChain::extend(const Version& next) {

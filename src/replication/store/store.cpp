@@ -170,6 +170,22 @@ ViewChain Store::get_merged_chain() const {
   return chain;
 }
 
+/// Expires the restored sessions that a newer image has expired, or that have had their new timeout under `site_clock`.
+void Store::expire_image_sessions(const ExpiryClock& site_clock) {
+  ExpiryClock clock = table_.get_clock();
+  const Tick horizon_max = clock.tick + kTimeoutTicksMax;  // Exceeds every active_until.
+  for (const auto& [voter, image] : peer_images_) {
+    for (size_t index = 0; index < kTimeoutClassCount; ++index) {
+      Tick& horizon = clock.horizons[index];
+      horizon = std::max(horizon, std::min(image.clock.horizons[index], horizon_max));
+      // An image that is older by a whole timeout has not resubmitted the sessions of this one.
+      const bool was_resubmitted = image.resubmission_tick && image.clock.tick > state_.clock.horizons[index];
+      if (was_resubmitted && site_clock.horizons[index] >= *image.resubmission_tick) horizon = horizon_max;
+    }
+  }
+  table_.set_clock(clock);
+}
+
 /// Makes the table's sessions unconfirmed under the clock of `state`, and decides whether some may be extra.
 void Store::prepare_reload(const ReplicatedState& state) {
   const ViewChain own_chain = get_merged_chain();
@@ -181,7 +197,11 @@ void Store::prepare_reload(const ReplicatedState& state) {
   // The site has run without the voters' disks, so none of its views has expired or given up these sessions.
   const bool is_unrelated = has_unrelated_image(state.chain);
   const bool keeps_image = is_unrelated && has_shared_image();
-  if (is_unrelated && !keeps_image) discarded_view_ = get_applied().view;
+  if (is_unrelated) replaced_image_ = UnrelatedImage{.chain = state_.chain, .clock = state_.clock};
+  if (keeps_image) {
+    replaced_image_->resubmission_tick = state.clock.tick;
+    expire_image_sessions(state.clock);
+  }
   if (is_other_branch && phase_ != Phase::kEmpty) {
     report_divergence(fmt::format("version {} is not an ancestor of {}", format_version(merged), format_version(tip)));
     if (is_from_disk_ && !keeps_image) return discard();
@@ -291,10 +311,13 @@ void Store::learn_last_insert(const Summary& peer) {
   if (peer.applied >= last_insert_ && has_applied(peer.applied)) last_insert_ = *peer.last_insert;
 }
 
-void Store::compare_image(const Summary& voter, const std::optional<View>& discarded_view) {
-  is_image_shared_ |= !voter.was_verified && has_applied(voter.applied);
-  is_image_shared_ |=
-      discarded_view && std::ranges::count(state_.chain.links, *discarded_view, &ViewChain::Link::view) != 0;
+void Store::compare_image(NodeId voter, const Summary& summary, const std::optional<UnrelatedImage>& replaced_image) {
+  is_image_shared_ |= !summary.was_verified && has_applied(summary.applied);
+  if (!replaced_image) return;
+  const ViewChain& chain = replaced_image->chain;
+  if (!state_.chain.has_view(chain.tip.view) && !chain.has_view(get_applied().view)) return;
+  is_image_shared_ = true;
+  peer_images_[voter] = *replaced_image;
 }
 
 void Store::mark_verified() {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -44,15 +45,15 @@ class Store {
   [[nodiscard]] uint64_t get_last_member_incarnation(NodeId node) const;
   [[nodiscard]] bool is_from_disk() const { return is_from_disk_; }
   /// Returns true if this is a restored image, and another voter has restored one of its ancestors or the same version,
-  /// or has discarded an image that ends in one of its views. A restore needs two voters, so these are not the disks of
+  /// or has replaced an image of the same branch. A restore needs two voters, so these are not the disks of
   /// machines that were off during one.
   [[nodiscard]] bool has_shared_image() const { return phase_ == Phase::kRestored && is_image_shared_; }
   /// Returns true if this is a restored image, and the table with `chain` did not descend from any of its views.
   [[nodiscard]] bool has_unrelated_image(const ViewChain& chain) const {
-    return phase_ == Phase::kRestored && !chain.is_related(state_.chain) && !chain.has_forgotten(get_applied());
+    return phase_ == Phase::kRestored && !chain.may_descend_from(state_.chain);
   }
-  /// Returns the last view of an unrelated image whose sessions this process has discarded.
-  [[nodiscard]] const Version2Field<View>& get_discarded_view() const { return discarded_view_; }
+  /// Returns the unrelated image that this process has replaced with a snapshot, if any.
+  [[nodiscard]] const Version2Field<UnrelatedImage>& get_replaced_image() const { return replaced_image_; }
   /// During a reload, the table counts only the sessions that the snapshot has confirmed, but still serves the others.
   [[nodiscard]] SessionCounts get_session_counts() const;
   [[nodiscard]] const ReplicatedState& get_state() const { return state_; }
@@ -116,8 +117,8 @@ class Store {
   void scan_next_partition();
   /// A snapshot does not tell which batch last added a session, but a verified `peer` does.
   void learn_last_insert(const Summary& peer);
-  /// Updates has_shared_image() from the summary of another voter, and its get_discarded_view().
-  void compare_image(const Summary& voter, const std::optional<View>& discarded_view);
+  /// Updates has_shared_image() from the summary of another voter, and its get_replaced_image().
+  void compare_image(NodeId voter, const Summary& summary, const std::optional<UnrelatedImage>& replaced_image);
   void mark_verified();
   void mark_intact() { is_intact_ = true; }
   /// Gives up the version. Unless they came from a disk image, the sessions stay, and those that the next snapshot
@@ -134,6 +135,7 @@ class Store {
   template <typename Merge>
   bool try_merge(Merge merge);
   [[nodiscard]] ViewChain get_merged_chain() const;
+  void expire_image_sessions(const ExpiryClock& site_clock);
   void prepare_reload(const ReplicatedState& state);
   void report_divergence(const std::string& reason);
   void abandon_version();
@@ -163,7 +165,9 @@ class Store {
   /// An unconfirmed entry may be a session that the snapshot's branch has never had.
   bool may_have_extra_sessions_ = false;
   std::vector<SessionEntry> truncated_entries_;
-  Version2Field<View> discarded_view_;
+  Version2Field<UnrelatedImage> replaced_image_;
+  /// The images of this image's branch that other voters have replaced.
+  std::map<NodeId, UnrelatedImage> peer_images_;
   Version verified_version_;
   Version last_insert_;
   /// Nonzero from a node's Leave until its next Join.

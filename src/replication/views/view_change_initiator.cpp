@@ -26,7 +26,7 @@ void ViewChangeInitiator::handle_pre_vote_answer(NodeId source, const PreVoteAns
 void ViewChangeInitiator::handle_fence_answer(NodeId source, const FenceAnswer& answer) {
   view_.record_summary(source, answer.summary);
   if (phase_ != Phase::kFence || answer.summary.fence != view_.get_fence()) return;
-  Answer stored{.summary = answer.summary, .merged = answer.merged};
+  Answer stored{.summary = answer.summary, .merged = answer.merged, .chain = answer.chain};
   for (const ByteView message : answer.uncommitted_batch_messages) {
     decode_batch(message);
     stored.uncommitted.push_back(copy_bytes(message));
@@ -205,6 +205,20 @@ void ViewChangeInitiator::run_fence() {
   }
 }
 
+bool ViewChangeInitiator::has_unrelated_table(const Answer& answer) const {
+  if (answer.summary.was_verified || !answer.chain) return false;
+  const bool is_single_image = !answer.merged.is_set();
+  // A node that lacks commits may be more views behind than a chain remembers.
+  const bool is_intact_table_complete = is_proved_complete_ && !have_voters_retained_commits();
+  return std::ranges::any_of(answers_, [&](const auto& item) {
+    const Answer& other = item.second;
+    const bool is_in_use = other.summary.is_intact || (is_single_image && other.summary.is_survivor());
+    if (!is_in_use || !other.summary.stored.is_set() || !other.chain || answer.chain->is_related(*other.chain))
+      return false;
+    return (other.summary.is_intact && is_intact_table_complete) || !answer.chain->has_forgotten(other.chain->tip);
+  });
+}
+
 std::optional<NodeId> ViewChangeInitiator::choose_source() const {
   const auto get_rank = [this](NodeId node) {
     const Summary& summary = answers_.at(node).summary;
@@ -213,6 +227,7 @@ std::optional<NodeId> ViewChangeInitiator::choose_source() const {
   std::optional<NodeId> best;
   for (const auto& [node, answer] : answers_) {
     if (!answer.summary.stored.is_set() || (!is_recovery_ && !answer.summary.is_intact)) continue;
+    if (has_unrelated_table(answer)) continue;
     if (!best || get_rank(node) > get_rank(*best)) best = node;
   }
   return best;

@@ -49,6 +49,7 @@ class ViewChangeInitiator {
     Instant request_time;
     Version merged;
     std::vector<SharedBytes> uncommitted;
+    std::optional<ViewChain> chain;
   };
 
   void enter_phase(Phase phase);
@@ -72,6 +73,9 @@ class ViewChangeInitiator {
   /// Returns true once a recovery has waited long enough for the nodes that have not answered.
   bool has_waited_for_others(Duration interval);
   [[nodiscard]] std::optional<NodeId> choose_source() const;
+  /// Returns true if `answer` names a restored table that shares no view with that of an intact voter, or a single
+  /// image that shares none with that of a survivor. Their epochs are not comparable, and the other table is in use.
+  [[nodiscard]] bool has_unrelated_table(const Answer& answer) const;
   /// Returns true if this node now stores all that `source` does.
   bool adopt_tail(const Answer& source);
   /// Returns the nodes that did not answer, or that hold sessions or rules which this voter has not adopted.

@@ -40,7 +40,7 @@ void ViewChangeResponder::handle_fence(NodeId source, const Fence& fence) {
   view_.record_summary(source, fence.summary);
   if (fence.is_recovery && store_.get_stored().view != fence.summary.fence) view_.enter_recovery();
 
-  FenceAnswer answer{.summary = local_.summarize()};
+  FenceAnswer answer{.summary = local_.summarize(), .chain = store_.get_state().chain};
   if (!store_.is_from_disk() || store_.has_shared_image()) {
     answer.merged = std::max(store_.get_merged(), store_.get_stored());
   }
@@ -60,7 +60,7 @@ void ViewChangeResponder::update_intact_state() {
   if (store_.get_phase() == Store::Phase::kRestored) {
     for (const NodeId voter : peers_.get_voters()) {
       const Peer& peer = peers_.get_peer(voter);
-      if (voter != peers_.get_local_id()) store_.compare_image(peer.summary, peer.discarded_view);
+      if (voter != peers_.get_local_id()) store_.compare_image(voter, peer.summary, peer.replaced_image);
     }
   }
   if (view_.is_in_recovery() && store_.is_verified() && store_.get_applied().view == view_.get_fence()) {

@@ -17,7 +17,7 @@ std::vector<Message> make_examples() {
       Poll{summary, Instant(Duration(5)), {.progress = Tick{7}}, Subscription{8, kVersion}},
       Reply{.summary = summary, .site = {.usable_trackers = NodeSet().set(1).set(127)}},
       Batch{kVersion, kNextVersion, {kVersion, 6}, {record::Lost{3}, record::SetRoster{roster, 1}}, to_byte_view("x")},
-      FenceAnswer{summary, kVersion, {to_byte_view("first"), to_byte_view("second")}},
+      FenceAnswer{summary, kVersion, {to_byte_view("first"), to_byte_view("second")}, std::nullopt},
       SnapshotStart{.partition_count = 2, .state = make_initial_state(roster, Tick{10}, 100, 1)},
       Request{1, request::PushRules{{.version = 2}, 1}},
       Response{1, {RequestOutcome::kRefused, "reason"}},

@@ -1,6 +1,9 @@
 // A site runs without the voters' disks, and their images then return beside its table.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+
+#include <algorithm>
 
 #include "tests/unit/replication/test_cluster.h"
 
@@ -11,7 +14,7 @@ constexpr std::array<NodeId, 3> kVoters{0, 1, 2};
 constexpr size_t kStoredCount = 10;
 constexpr size_t kNewCount = 5;
 
-class UnrelatedImageTest : public testing::Test {
+class ReturningImageTest : public testing::Test {
  protected:
   void SetUp() override {
     cluster.limits.timeouts.fill(60s);
@@ -20,14 +23,35 @@ class UnrelatedImageTest : public testing::Test {
     older_image = cluster.get_node(0).get_image();
     ASSERT_EQ(cluster.insert_sessions(kStoredCount, ProofLevel::kStrong), kStoredCount);
     cluster.run_for(1s);
-    for (const NodeId voter : kVoters) images.at(voter) = cluster.get_node(voter).get_image();
+    save_images();
+  }
 
+  void save_images() {
+    for (const NodeId voter : kVoters) images.at(voter) = cluster.get_node(voter).get_image();
+  }
+
+  void start_without_images() {
     cluster.nodes.clear();
     cluster.start_all();
-    for (const NodeId voter : kVoters) cluster.start_node(voter);  // Raises the epoch above that of the images.
+    for (const NodeId voter : kVoters) cluster.start_node(voter);  // Raises the epoch to 2.
     wait_until_ready();
     cluster.run_for(500ms);
     ASSERT_EQ(cluster.insert_sessions(kNewCount, ProofLevel::kStrong), kNewCount);
+  }
+
+  void raise_epoch_of_images() {
+    for (int restart_count = 0; restart_count < 3; ++restart_count) {
+      for (const NodeId voter : kVoters) start_from_image(voter);
+      wait_until_ready();
+      cluster.run_for(1s);
+      save_images();
+    }
+  }
+
+  void return_image(NodeId voter) {
+    start_from_image(voter);
+    wait_until_ready();
+    cluster.run_for(250ms);  // No recovery awaits the resubmission.
   }
 
   void wait_until_ready() {
@@ -47,6 +71,14 @@ class UnrelatedImageTest : public testing::Test {
   TestCluster cluster{3, 2};
   std::array<std::vector<SharedBytes>, kVoters.size()> images;
   std::vector<SharedBytes> older_image;
+};
+
+class UnrelatedImageTest : public ReturningImageTest {
+ protected:
+  void SetUp() override {
+    ReturningImageTest::SetUp();
+    start_without_images();
+  }
 };
 
 TEST_F(UnrelatedImageTest, RecoveryKeepsTheSessionsOfBothTablesForOneTimeout) {
@@ -107,6 +139,100 @@ TEST_F(UnrelatedImageTest, SingleImageIsReplacedWhileAnotherVoterIsDown) {
   cluster.kill_node(failed_voter);
   start_from_image((failed_voter + 1) % kVoters.size());
   expect_session_count(kNewCount);
+}
+
+TEST_F(ReturningImageTest, OutdatedImageRevivesNoSessionThatANewerImageHasExpired) {
+  constexpr size_t kLiveCount = 3;
+  const std::vector<SharedBytes> outdated_image = images.at(2);
+  cluster.run_for(123s);
+  expect_session_count(0);
+  ASSERT_EQ(cluster.insert_sessions(kLiveCount, ProofLevel::kStrong), kLiveCount);
+  cluster.run_for(1s);
+  save_images();
+  images.at(2) = outdated_image;
+  std::array order = kVoters;
+  do {
+    SCOPED_TRACE(testing::PrintToString(order));
+    start_without_images();
+    for (const NodeId voter : order) return_image(voter);
+    expect_session_count(kLiveCount + kNewCount);
+  } while (std::ranges::next_permutation(order).found);
+
+  // The outdated image does not start the new timeout of the live sessions.
+  start_without_images();
+  for (const NodeId voter : {0, 2}) return_image(voter);
+  cluster.run_for(123s);
+  return_image(1);
+  expect_session_count(kLiveCount);
+}
+
+TEST_F(UnrelatedImageTest, ThirdImageRevivesNoSessionAfterItsNewTimeout) {
+  for (const NodeId voter : {0, 1}) return_image(voter);
+  expect_session_count(kStoredCount + kNewCount);
+  cluster.run_for(123s);
+  return_image(2);
+  expect_session_count(0);
+}
+
+TEST_F(UnrelatedImageTest, ThirdImageAddsTheSessionsThatTheSecondLacks) {
+  images.at(0) = older_image;
+  for (const NodeId voter : {1, 0, 2}) return_image(voter);
+  expect_session_count(kStoredCount + kNewCount);
+}
+
+// Expected to fail: a known issue of the README.
+TEST_F(UnrelatedImageTest, SessionsThatOnlyTheFirstImageHasReturnWithTheSecond) {
+  images.at(0) = older_image;
+  for (const NodeId voter : {1, 0}) return_image(voter);
+  const size_t session_count = cluster.get_node(0).table.get_counts().total;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(session_count, kStoredCount + kNewCount), "session_count");
+}
+
+TEST_F(UnrelatedImageTest, FirstImageAddsItsSessionsIfItIsRestoredAgain) {
+  images.at(0) = older_image;
+  for (const NodeId voter : {1, 0, 1}) return_image(voter);
+  expect_session_count(kStoredCount + kNewCount);
+}
+
+TEST_F(ReturningImageTest, SecondImageIsKeptIfItLacksTheLastViewOfTheFirst) {
+  const NodeId old_primary = cluster.get_primary();
+  const NodeId other_voter = (old_primary + 1) % kVoters.size();
+  cluster.kill_node(old_primary);
+  cluster.run_for(2s);
+  images.at(other_voter) = cluster.get_node(other_voter).get_image();
+  start_without_images();
+  for (const NodeId voter : {other_voter, old_primary}) return_image(voter);
+  expect_session_count(kStoredCount + kNewCount);
+}
+
+TEST_F(ReturningImageTest, SingleImageOfAHigherEpochLosesARecoveryToAnIntactVoter) {
+  raise_epoch_of_images();
+  for (const NodeId voter : kVoters) {
+    start_without_images();
+    cluster.start_node((voter + 1) % kVoters.size());
+    return_image(voter);
+    expect_session_count(kNewCount);
+  }
+}
+
+TEST_F(ReturningImageTest, SingleImageOfAHigherEpochLosesARecoveryToTheFilters) {
+  raise_epoch_of_images();
+  for (const NodeId voter : kVoters) {
+    start_without_images();
+    for (const NodeId other : kVoters) cluster.start_node(other);
+    return_image(voter);
+    expect_session_count(kNewCount);
+  }
+}
+
+TEST_F(ReturningImageTest, TwoImagesOfAHigherEpochAddTheirSessionsToThoseOfAnIntactVoter) {
+  raise_epoch_of_images();
+  for (const NodeId voter : kVoters) {
+    start_without_images();
+    start_from_image((voter + 1) % kVoters.size());
+    return_image(voter);
+    expect_session_count(kStoredCount + kNewCount);
+  }
 }
 
 }  // namespace

@@ -56,6 +56,24 @@ TEST_F(ImageStoreTest, UnrelatedImageSurvivesAFailureAtEachStepOfItsReplacement)
   }
 }
 
+TEST_F(ImageStoreTest, RewriteAfter64ViewsKeepsNoCopyOfTheImage) {
+  replication::SnapshotStart start{.state = replication::make_initial_state({}, Tick{}, 1000, 0xa)};
+  replication::ViewChain& chain = start.state.chain;
+  images.append_record(1, *replication::encode_message(start));
+  images.commit_image(1);
+  for (uint32_t view_count = 1; view_count <= replication::ViewChain::kLinkCountMax; ++view_count) {
+    replication::Batch batch;
+    batch.previous = chain.tip;
+    batch.version = {.view = {.epoch = 1, .count = view_count, .id = view_count}, .index = chain.tip.index + 1};
+    images.append_record(1, *replication::encode_message(batch));
+    chain.extend(batch.version);
+  }
+  images.sync_images();
+  images.append_record(2, *replication::encode_message(start));
+  images.commit_image(2);
+  EXPECT_THAT(disk.list_files(), ElementsAre("image"));
+}
+
 TEST_F(ImageStoreTest, PowerLossLeavesAPrefixThatIncludesTheSyncedRecords) {
   std::vector<std::string> written;
   for (int index = 0; index < 20; ++index) {

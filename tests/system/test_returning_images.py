@@ -54,9 +54,7 @@ def wait_for_resubmission(site: LocalCluster) -> set[int | None]:
 
 
 @pytest.mark.parametrize("voter_count", [3])
-def test_an_outdated_image_revives_no_expired_session(
-    nodes: NodeProcesses, voter_count: int, tmp_path: Path, request: pytest.FixtureRequest
-) -> None:
+def test_an_outdated_image_revives_no_expired_session(nodes: NodeProcesses, voter_count: int, tmp_path: Path) -> None:
     rules = nodes.site.directory / "rules.toml"
     rules.write_text(rules.read_text().replace('udp = "2m"', 'udp = "15s"'))
     start_site(nodes, voter_count)
@@ -74,16 +72,12 @@ def test_an_outdated_image_revives_no_expired_session(
     for volume in (tmp_path / primary, outdated_volume):
         return_volume(nodes, volume)
     session_counts = wait_for_resubmission(nodes.site)
-
-    # Not strict: an unplanned failover after the stop hides the bug.
-    reason = "Store::compare_image compares only the views of two images"
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=False, reason=reason))
     assert session_counts == {0}
 
 
 @pytest.mark.parametrize("voter_count", [2])
 def test_a_single_old_image_does_not_replace_the_table_of_an_intact_voter(
-    nodes: NodeProcesses, voter_count: int, tmp_path: Path, request: pytest.FixtureRequest
+    nodes: NodeProcesses, voter_count: int, tmp_path: Path
 ) -> None:
     start_site(nodes, voter_count)
     import_sessions(nodes.site, tmp_path, server_port=50000)
@@ -93,15 +87,12 @@ def test_a_single_old_image_does_not_replace_the_table_of_an_intact_voter(
     restart_without_volumes(nodes, voter_count, tmp_path)
     return_volume(nodes, tmp_path / TRACKERS[0])
     session_counts = get_session_counts(nodes.site)
-
-    reason = "a recovery ranks the tables of unrelated histories by their versions"
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason))
     assert session_counts == {0}
 
 
 @pytest.mark.parametrize("voter_count", [3])
 def test_two_images_that_return_newest_first_keep_their_sessions(
-    nodes: NodeProcesses, voter_count: int, tmp_path: Path, request: pytest.FixtureRequest
+    nodes: NodeProcesses, voter_count: int, tmp_path: Path
 ) -> None:
     start_site(nodes, voter_count)
     import_sessions(nodes.site, tmp_path, server_port=50000)
@@ -113,7 +104,4 @@ def test_two_images_that_return_newest_first_keep_their_sessions(
     for volume in (tmp_path / TRACKERS[0], older_volume):
         return_volume(nodes, volume)
     session_counts = wait_for_resubmission(nodes.site)
-
-    reason = "the second image must include the last view of the first"
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason))
     assert session_counts == {50}
