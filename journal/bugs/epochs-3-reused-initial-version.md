@@ -16,6 +16,8 @@ version. An initial set has no time, so its record held a content hash. That che
 has a record of its number, unless both logs have only pushes with the same summaries up to that number. Without a restore nothing is hidden, nor if the old disk has won.
 
 **Limits:** From the code, an old entry is still served once the log has dropped the record of its number, or if different pushes had equal summaries.
-A forced recovery that starts from stored rules has no mark.
+A forced recovery that starts from stored rules has no mark. Nor has a restore that needs no `cluster recover`: a voter whose old `data` is put back
+then serves its own content under a reused number, although the restored site's rules stay active. A model reviewer reproduced that case with real processes.
 
-**Test:** `test_an_old_disk_serves_no_other_content_under_a_reused_version`.
+**Tests:** `test_an_old_disk_serves_no_other_content_under_a_reused_version`.
+`test_an_old_disk_serves_no_other_content_after_an_unforced_restore` is expected to fail.

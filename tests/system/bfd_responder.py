@@ -25,6 +25,7 @@ class BfdResponder:
         self.receive_interval_microseconds = 20_000
         self.dropped_hosts: set[str] = set()
         self.up_sessions: dict[str, tuple[int, float]] = {}  # By host: the latest discriminator, and when it came up.
+        self.remote_states: dict[str, int] = {}  # By host: the state in its latest packet.
         self.is_closing = False
         self.socket = socket.socket(type=socket.SOCK_DGRAM)
         self.socket.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, 255)
@@ -43,6 +44,7 @@ class BfdResponder:
                 version, flags, _, size, discriminator, *_ = PACKET.unpack(packet)
                 if host in self.dropped_hosts:
                     continue
+                self.remote_states[host] = flags >> 6
                 if flags >> 6 == UP and self.up_sessions.get(host, (0, 0))[0] != discriminator:
                     self.up_sessions[host] = (discriminator, time.monotonic())
                 state = NEXT_STATES[flags >> 6] if self.is_enabled and host not in self.disabled_hosts else ADMIN_DOWN

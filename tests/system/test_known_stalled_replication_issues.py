@@ -1,0 +1,46 @@
+"""A filter whose replication thread hangs; journal/bugs/tallies-3-*.md describes the bug."""
+
+import os
+import signal
+from collections.abc import Callable
+
+import pytest
+from bfd_responder import UP, BfdResponder
+from local_cluster import LocalCluster, pause_process, wait_until
+from probe_network import Network
+from test_known_maintenance_issues import pause_thread
+
+OLD_CLIENT_PORT, NEW_CLIENT_PORT = 5000, 5001
+
+
+def test_a_filter_whose_replication_thread_hangs_catches_up_or_withdraws(
+    cluster: LocalCluster, connect_router: Callable[[LocalCluster], BfdResponder], request: pytest.FixtureRequest
+) -> None:
+    router = connect_router(cluster)
+
+    def is_session_up(name: str, kind: str) -> bool:
+        return router.remote_states[router.nodes[name][f"bfd_{kind}_address"].split(":")[0]] == UP
+
+    network = Network(cluster)
+    network.establish_session(OLD_CLIENT_PORT)
+    nodes = cluster.get_nodes()
+    wait_until(lambda: network.is_forwarded(nodes["filter-1"], OLD_CLIENT_PORT))
+    voter_pids = [nodes[name]["pid"] for name in ("tracker-1", "tracker-2")]
+    with pause_thread(nodes["filter-1"]["pid"], "replication"):
+        network.establish_session(NEW_CLIENT_PORT)
+        wait_until(lambda: network.is_forwarded(nodes["filter-2"], NEW_CLIENT_PORT))
+        try:
+            for pid in voter_pids:
+                pause_process(pid)
+            wait_until(lambda: not is_session_up("filter-1", "ready") and not is_session_up("filter-2", "ready"))
+            wait_until(lambda: is_session_up("filter-2", "usable"))
+            is_forwarded = network.is_forwarded(nodes["filter-1"], NEW_CLIENT_PORT)
+            is_in_use = is_session_up("filter-1", "usable")
+        finally:
+            for pid in voter_pids:
+                os.kill(pid, signal.SIGCONT)
+    cluster.wait_until_ready()
+
+    # Not strict: a stall of the machine can withdraw the filter just before its thread stops.
+    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=False, reason="`is_serving` has no deadline"))
+    assert is_forwarded or not is_in_use
