@@ -238,6 +238,23 @@ These tests pass, and fail with the named part of their fix disabled:
 Two parts are not covered. `node_test` passes if `WorkerPool` omits `silent_trackers`. No test of `replication_test` needs `withdraw_edit`, although without it
 the first test of `EditOrder` fails for stalls of 25,008 to 25,099 ms.
 
+## Changes after bb239c3
+
+A model reviewer who had written none of them read the changes to `tests` up to **0bf3d21**, the last reviewed commit. `scenarios`, `lab` and the simulator did not change.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_promises_hold`, `test_promises_hold_under_faults` (4728afc) | Some violations of `p6-server-total` are an expected failure | **Weaker, and the mark is wider than its bug.** It requires unused tokens in the preceding 5 s, but a passing run had at least 50 at every second, also without a fault. A burst of 250 flows, added to that record at 16 times, broke the check at 14, and 13 of those counted as expected. Bursts of 350 always failed, as does any other violation. |
+| `test_real_clients.py` (f1924b9) | The flood has 512 sockets instead of 64, and a higher priority. Both marks are gone. | **Stricter.** Rate, packets and assertions are unchanged, and the marks covered every assertion. The flood is now always even, also in `test_changing_paths.py`. The [reset on overloaded cores](ci-1-no-invalid-first-packet.md) has only a presumed cause. |
+| `ImagesThatReturnOneAtATimeKeepTheirSessions` | It waits 250 ms, and then checks every node, the exact count and the expiry | **Weaker in one point,** stricter in the others. Its old assertion still fails: when all nodes are `ready`, voter 0 has 5 of 15 sessions, and the rest follow 14 ms later. |
+| `BatchesWithDifferentChangeLogsHaveDifferentIds` | `RuleBatchTest` replaces it | **As strict.** The old test demanded one particular fix. `FormerPrimaryDoesNotApplyAConfirmedRequestAgain` checks the effect, and fails if `find_content` ignores the view. |
+| `DiskFromBeforeARestoreUndoesNoEditAndNoSessionAtAPowerCycle` | The mark remains only for a voter | **Stricter.** One mark still covers both the rules and the sessions. The fixture simulates the restore mark; `test_restore.py` checks the real one, but not at a power cycle. |
+| `test_import_faults.py` | Mark removed | **As strict.** Without the fix it failed in 3 of 3 runs. It accepts any 503. |
+| `test_first_rollback.py` | It requires the refusal that it had accepted, and then a rollback by version | **Stricter** |
+| `RefusedStopStaysRefusedWhileAnotherFilterRestarts` | Moved, and a harder case took its mark | **As strict.** `NewStopIsGrantedIfTheInsertQuorumIsAlreadyLost` requires the grant that makes that case fail, so a fix must replace it. |
+| The lab's router (00b6854) | It shares the nodes' `BfdTransport`, and so defers a timeout after its own stall | **No check is weaker, but the router is more tolerant.** It accepts a node's silence for longer by its own stall, up to 120 ms instead of 60, also if that stall is too short to be recorded. The checker excuses packets for no longer than before. Fewer withdrawals in the lab therefore say nothing about BIRD. |
+| All others | Marks removed, tests moved, or assertions added | **As strict or stricter.** Each other new mark covers only its test's last check. |
+
 ## Checks that are still weaker
 
 The product fails the released form of these checks. An expected failure shows each excess.
@@ -245,6 +262,7 @@ The product fails the released form of these checks. An expected failure shows e
 | Check | Excess | Expected failure |
 |---|---|---|
 | `p6-initial-burst` | A burst for each flooded service, and at each restart | `test_server_total_holds_when_a_flood_begins`, `RestartsOfAFilterAddNoBurst` |
+| `p6-server-total` under pytest | Up to 1 s of the rate; in one run, a quarter of that at any time | `ServerTotalHoldsWhenAFloodResumes` |
 | `StartWithABurst` | A filter's buckets start full | `FilterStartsWithoutABurst` |
 | `budget_divisor_test.cpp` | 1.6 s of burst instead of 1 s when 15 filters come into use | `FiltersThatComeIntoUseAddNoBurst` |
 | The lab's budget, below 4 per second and filter | 7 flows instead of 5.5 at a share of 0.5 | `LowRateAddsAtMostFourFlowsPerFilter` |
