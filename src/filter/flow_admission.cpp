@@ -220,9 +220,11 @@ void FlowAdmission::admit_packet(Candidate& candidate) {
     candidate.reason =
         is_restricted ? admit_restricted_packet(candidate, evidence) : admit_with_rank(candidate, Rank::kFirstAttempt);
     // A flood is cached only while it keeps its weight without the packets that the cache refuses.
+    // Below the budget, the drop of a forged look-up does not imply that other reflector ports lack tokens.
     if (candidate.weight == kWeightMax && is_restricted == is_invalid && candidate.reason != Reason::kSiteBudget &&
         candidate.service->is_open && get_disposition(candidate.reason) == Disposition::kDrop &&
-        is_valid_source(candidate.packet->source)) {
+        is_valid_source(candidate.packet->source) &&
+        (!is_restricted || !is_forged_look_up(candidate) || spender_.is_load_above_rate(candidate))) {
       refusal_cache_.insert_refusal(*candidate.packet, *candidate.service->profile, candidate.reason);
     }
   }

@@ -1,7 +1,3 @@
-// Each test shows a known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
-
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/filter/test_filter.h"
 
 namespace seawall::filter {
@@ -29,12 +25,11 @@ int count_admitted_players(uint8_t dns_flags) {
   return admitted_count;
 }
 
-TEST(KnownRefusalIssues, DroppedDnsQueryRefusesNoPlayerBelowTheBudget) {
+TEST(RefusalCache, DroppedDnsQueryRefusesNoPlayerBelowTheBudget) {
   constexpr uint8_t kQueryFlags = 0x01;
   constexpr uint8_t kResponseFlags = 0x81;
   EXPECT_EQ(count_admitted_players(kResponseFlags), 200);
-  const int admitted_count = count_admitted_players(kQueryFlags);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(admitted_count, 200), "admitted_count");
+  EXPECT_EQ(count_admitted_players(kQueryFlags), 200);
 }
 
 }  // namespace
