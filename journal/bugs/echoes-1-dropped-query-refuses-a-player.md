@@ -1,4 +1,4 @@
-# echoes-1: a dropped DNS query refuses a player's first packet (open)
+# echoes-1: a dropped DNS query refuses a player's first packet
 
 **Found by:** a model tester (echoes), with real processes and default limits. It is a regression of f4ee2df, the fix of
 [reflectors-3](reflectors-3-echoed-query-makes-a-hint.md). Release 0.1.0 passes.
@@ -10,9 +10,7 @@ Without f4ee2df, the queries or the other flood, all packets were answered. Play
 **Cause:** Above 250,000 attempts per second, a worker stores the drop of a query in its `RefusalCache`. The entry applies to
 first attempts from every reflector port, although the budget still has tokens for them.
 
-**Proposed fix:** `FlowAdmission::admit_packet` caches the drop of a forged look-up only if `is_load_above_rate`.
-With that, the test admits all players and the filter's other unit tests pass. It was not run with real processes.
+**Fix:** `FlowAdmission::admit_packet` caches the drop of a forged look-up only if `is_load_above_rate`.
+In a rerun of the case, all 50 players got every answer.
 
-**Test:** `KnownRefusalIssues.DroppedDnsQueryRefusesNoPlayerBelowTheBudget` is expected to fail.
-
-**Why the change stays:** This bug costs one packet, and needs two floods and a player at a reflector port.
+**Test:** `RefusalCache.DroppedDnsQueryRefusesNoPlayerBelowTheBudget`.
