@@ -1,4 +1,4 @@
-# resolvers-2: After a timeout change, the history misses a packet that only a crashed node saw (open)
+# resolvers-2: After a timeout change, the history misses a packet that only a crashed node saw (partly fixed)
 
 **Found by:** a model tester (resolvers). It is a remainder of [tallies-2](tallies-2-last-packet-at-a-crashed-node.md), and occurs without that fix too.
 
@@ -10,6 +10,14 @@ If a push instead raised the timeout to 24 s after the crash, the live session's
 **Cause:** `find_last_activity_max` subtracts the longer of the two timeouts from the expiry, but a packet after a decrease is held only for the shorter one.
 After an increase, the horizon lags by less than the new timeout, which hides the hold.
 
-**Fix:** None yet. Subtracting the current timeout once a delay is detected would cover the decrease.
+**Fix:** Once it detects a delay, it subtracts the current timeout. That can only move the end of a range later.
+The expired session's range now ends 4.0 and 4.5 s after the packet.
 
-**Test:** `test_range_contains_an_unreported_packet_after_a_timeout_decrease` is expected to fail.
+**Cost:** A range is wider by the difference of the timeouts if a hold follows a decrease.
+
+**Limits:** The increase is still open, because the history records no holds, and the horizons do not show that one.
+After the decrease, the live session's range still ends early for about 6 s after the crash. From reading, a hold also goes undetected
+if it delays the expiry by less than the difference of the timeouts, for a session that was last refreshed before a decrease applied.
+
+**Tests:** `test_range_contains_an_unreported_packet_after_a_timeout_decrease` and `RangeEndsOneNewTimeoutBeforeADelayedExpiryAfterADecrease`.
+`LiveRangeStaysOpenAfterATimeoutIncreaseDuringAHold` is expected to fail.

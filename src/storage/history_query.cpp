@@ -195,7 +195,8 @@ std::optional<WallTime> HistoryQuery::find_last_activity_max(const SessionValue&
     const ExpiryClock& clock = std::prev(expiry)->clock;
     const int32_t delay_ticks = clock.tick - clock.horizons[value.timeout_class] - timeout - kHorizonMarginTicks;
     if (delay_ticks > kEndedHoldDelayTicks && expiry == samples_.end()) return std::nullopt;
-    if (delay_ticks > 0) latest = std::max(latest, clock.tick - timeout);
+    // A packet after a decrease is held only for the new timeout.
+    if (delay_ticks > 0) latest = std::max(latest, clock.tick - timeouts_[value.timeout_class]);
   }
   const auto sample = find_sample([&](const ExpiryClock& clock) { return clock.tick >= latest; });
   return sample == samples_.end() ? std::nullopt : std::optional(sample->time);

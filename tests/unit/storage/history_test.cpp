@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/file.h"
 #include "session/entry_codec.h"
@@ -130,13 +131,14 @@ TEST_F(HistoryTest, GapLastsFromTheLastRecordUntilTheTableIsVerified) {
 class HoldHistoryTest : public HistoryTest {
  protected:
   /// The session is active until 30 s, and is live or has ended at `query_second`. A hold starts at 40 s.
-  static std::optional<WallTime> find_last_activity_max(int hold_seconds, int query_second, int32_t new_timeout = 40) {
+  static std::optional<WallTime> find_last_activity_max(int hold_seconds, int query_second, int32_t new_timeout = 40,
+                                                        int change_second = 25) {
     const SessionEntry entry{kKey, {get_tick(30), ProofLevel::kStrong}};
     HistoryQuery query({}, kEpoch, kEpoch + 1h);
     HistoryBlock block;
     for (int second = 0; second <= query_second; ++second) {
       block = make_block(second);
-      block.timeouts = {second < 25 ? 40 : new_timeout};
+      block.timeouts = {second < change_second ? 40 : new_timeout};
       block.clock.horizons = {get_tick(second < 40 + hold_seconds ? std::min(second, 40) : second) - 41};
       if (second == query_second && block.clock.is_expired(entry.value)) {
         encode_entries(std::array{entry}, block.ended_entries);
@@ -151,6 +153,16 @@ class HoldHistoryTest : public HistoryTest {
 TEST_F(HoldHistoryTest, RangeIncludesTheStartOfAHoldThatDelayedTheExpiry) {
   EXPECT_EQ(find_last_activity_max(23, 70), kEpoch + 42s);
   EXPECT_EQ(find_last_activity_max(23, 45), std::nullopt);
+}
+
+TEST_F(HoldHistoryTest, RangeEndsOneNewTimeoutBeforeADelayedExpiryAfterADecrease) {
+  EXPECT_EQ(find_last_activity_max(23, 70, 8), kEpoch + 58s);
+}
+
+// Expected to fail: a known issue of the README.
+TEST_F(HoldHistoryTest, LiveRangeStaysOpenAfterATimeoutIncreaseDuringAHold) {
+  const bool is_open = !find_last_activity_max(23, 45, 80, 41);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
 }
 
 TEST_F(HoldHistoryTest, RangeEndsAtActiveUntilWithoutAHold) {

@@ -7,7 +7,6 @@ import time
 from collections.abc import Callable
 from datetime import datetime
 
-import pytest
 from local_cluster import LocalCluster, pause_process, wait_until
 from probe_network import Network
 
@@ -16,7 +15,7 @@ CLIENT_PORT = 5000
 
 
 def test_range_contains_an_unreported_packet_after_a_timeout_decrease(
-    create_cluster: Callable[..., LocalCluster], request: pytest.FixtureRequest
+    create_cluster: Callable[..., LocalCluster],
 ) -> None:
     cluster = create_cluster("--filters", 2)
     path = cluster.directory / "rules.toml"
@@ -46,5 +45,4 @@ def test_range_contains_an_unreported_packet_after_a_timeout_decrease(
             os.kill(pid, signal.SIGCONT)
     cluster.wait_until_ready()
     (session,) = wait_until(lambda: [row for row in cluster.run_json("sessions", "history")["sessions"] if row["end"]])
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=False, reason="the range uses the old timeout"))
     assert datetime.fromisoformat(session["last_activity_max"]).timestamp() - packet_time > -1
