@@ -22,3 +22,4 @@ The highest version still wins in three cases: the image has 64 views above the 
 running nodes could merely be far behind; two images return while no voter is intact; or the nodes run release 0.1.0.
 
 **Tests:** `test_a_single_old_image_does_not_replace_the_table_of_an_intact_voter` and `ReturningImageTest.SingleImageOfAHigherEpoch*`.
+`NewSessionsDoNotWaitForTheMissingVoter` and `SingleImageWithOver64ViewsRevivesNothing` show the first two limits, and are expected to fail.

@@ -39,8 +39,8 @@ class ReturningImageTest : public testing::Test {
     ASSERT_EQ(cluster.insert_sessions(kNewCount, ProofLevel::kStrong), kNewCount);
   }
 
-  void raise_epoch_of_images() {
-    for (int restart_count = 0; restart_count < 3; ++restart_count) {
+  void raise_epoch_of_images(int epoch_count = 3) {
+    for (int restart_count = 0; restart_count < epoch_count; ++restart_count) {
       for (const NodeId voter : kVoters) start_from_image(voter);
       wait_until_ready();
       cluster.run_for(1s);
@@ -233,6 +233,43 @@ TEST_F(ReturningImageTest, TwoImagesOfAHigherEpochAddTheirSessionsToThoseOfAnInt
     return_image(voter);
     expect_session_count(kStoredCount + kNewCount);
   }
+}
+
+class MissingVoterImageTest : public ReturningImageTest {
+ protected:
+  /// A backup returns with the image of a site that had `view_count` more views. Returns the other, which is down.
+  NodeId return_image_while_a_backup_is_down(int view_count) {
+    raise_epoch_of_images(view_count);
+    start_without_images();
+    const NodeId missing_voter = (cluster.get_primary() + 1) % kVoters.size();
+    cluster.kill_node(missing_voter);
+    cluster.run_for(5s);
+    start_from_image((missing_voter + 1) % kVoters.size());
+    cluster.run_for(20s);
+    return missing_voter;
+  }
+};
+
+// Expected to fail: a known issue of the README.
+TEST_F(MissingVoterImageTest, NewSessionsDoNotWaitForTheMissingVoter) {
+  const NodeId missing_voter = return_image_while_a_backup_is_down(3);
+  const size_t inserted_count = cluster.insert_sessions(1, ProofLevel::kStrong);
+  cluster.start_node(missing_voter);
+  wait_until_ready();
+  cluster.run_for(1s);
+  EXPECT_LE(cluster.get_node(0).table.get_counts().total, kNewCount + 1);
+  EXPECT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(inserted_count, 1), "inserted_count");
+}
+
+// Expected to fail: a known issue of the README.
+TEST_F(MissingVoterImageTest, SingleImageWithOver64ViewsRevivesNothing) {
+  cluster.start_node(return_image_while_a_backup_is_down(70));
+  wait_until_ready();
+  cluster.run_for(250ms);  // No recovery awaits the resubmission.
+  const size_t session_count = cluster.get_node(0).table.get_counts().total;
+  EXPECT_TRUE(session_count == kNewCount || session_count == kStoredCount + kNewCount) << session_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(session_count, kNewCount), "session_count");
 }
 
 }  // namespace
