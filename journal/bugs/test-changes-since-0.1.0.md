@@ -244,7 +244,7 @@ A model reviewer who had written none of them read the changes to `tests` up to 
 
 | Test | Change | Verdict |
 |---|---|---|
-| `test_promises_hold`, `test_promises_hold_under_faults` (4728afc) | Some violations of `p6-server-total` are an expected failure | **Weaker, and the mark is wider than its bug.** It requires unused tokens in the preceding 5 s, but a passing run had at least 50 at every second, also without a fault. A burst of 250 flows, added to that record at 16 times, broke the check at 14, and 13 of those counted as expected. Bursts of 350 always failed, as does any other violation. |
+| `test_promises_hold`, `test_promises_hold_under_faults` (4728afc) | Some violations of `p6-server-total` are an expected failure | **Weaker, and the mark is wider than its bug.** It requires unused tokens in the preceding 5 s, but a passing run had at least 50 at every second, also without a fault. A burst of 250 flows, added to that record at 16 times, broke the check at 14, and 13 of those counted as expected. Bursts of 350 always failed, as does any other violation. **Narrowed since:** it [requires a pause of the flood](totals-1-repeated-burst.md). |
 | `test_real_clients.py` (f1924b9) | The flood has 512 sockets instead of 64, and a higher priority. Both marks are gone. | **Stricter.** Rate, packets and assertions are unchanged, and the marks covered every assertion. The flood is now always even, also in `test_changing_paths.py`. The [reset on overloaded cores](ci-1-no-invalid-first-packet.md) has only a presumed cause. |
 | `ImagesThatReturnOneAtATimeKeepTheirSessions` | It waits 250 ms, and then checks every node, the exact count and the expiry | **Weaker in one point,** stricter in the others. Its old assertion still fails: when all nodes are `ready`, voter 0 has 5 of 15 sessions, and the rest follow 14 ms later. |
 | `BatchesWithDifferentChangeLogsHaveDifferentIds` | `RuleBatchTest` replaces it | **As strict.** The old test demanded one particular fix. `FormerPrimaryDoesNotApplyAConfirmedRequestAgain` checks the effect, and fails if `find_content` ignores the view. |
@@ -262,7 +262,7 @@ The product fails the released form of these checks. An expected failure shows e
 | Check | Excess | Expected failure |
 |---|---|---|
 | `p6-initial-burst` | A burst for each flooded service, and at each restart | `test_server_total_holds_when_a_flood_begins`, `RestartsOfAFilterAddNoBurst` |
-| `p6-server-total` under pytest | Up to 1 s of the rate; in one run, a quarter of that at any time | `ServerTotalHoldsWhenAFloodResumes` |
+| `p6-server-total` under pytest | Up to 1 s of the rate, within 7 s after a pause of the flood | `ServerTotalHoldsWhenAFloodResumes` |
 | `StartWithABurst` | A filter's buckets start full | `FilterStartsWithoutABurst` |
 | `budget_divisor_test.cpp` | 1.6 s of burst instead of 1 s when 15 filters come into use | `FiltersThatComeIntoUseAddNoBurst` |
 | The lab's budget, below 4 per second and filter | 7 flows instead of 5.5 at a share of 0.5 | `LowRateAddsAtMostFourFlowsPerFilter` |

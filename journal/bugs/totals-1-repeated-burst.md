@@ -27,6 +27,10 @@ No threshold suffices for many services. Each may take its first 64 attempts, be
 
 **Test:** `ServerTotalHoldsWhenAFloodResumes`, expected to fail. The check is unchanged, and such a run still fails. pytest reports an expected failure only
 if the run is valid, has no other violation, and each excess is within both 1 s of the rate and the tokens that the preceding 5 s left unused.
-`test_repeated_burst.py` shows that anything else fails. A first version required a recorded stall of the sender, which would not cover the excess of 41.
+The flood must also have paused in the preceding 7 s: for 0.5 s, the packet budgets admitted under 80% of the shares of the filters in use.
+`test_repeated_burst.py` shows that anything else fails.
+
+Unused tokens alone proved no pause, because a steady flood always leaves some. That version excused all 30 bursts of 250 flows that were added to the record
+of a steady run, and this one excuses none. It still covers the 8 violations of the first record, and all 20 of a new run with the delays.
 
 **Cost:** None in the product.
