@@ -82,6 +82,9 @@ class VethTest : public testing::Test {
     };
     configure("inner", 2, 1);
     run_in_outer_namespace([&] { configure("outer", 1, 2); });
+    // With XDP, veth receives through a ring of 256 entries, which overflows if its NAPI poll is delayed. veth then
+    // drops the packet unless the sender has a qdisc to hold it.
+    run_in_outer_namespace([] { run_shell("tc qdisc replace dev outer root pfifo limit 65536"); });
   }
 
   /// Sets `group` and `ports`.
