@@ -157,6 +157,23 @@ void Subscriber::reload_if_ahead() {
   if (clock_.poll_timer(ahead_since_, kStallTimeout)) loader_.start(*donor, /*donor_wins=*/true);
 }
 
+/// A filter that serves during a load needs new sessions within 250 ms, which is less than any timeout of the transfer.
+std::optional<NodeId> Subscriber::find_substitute_upstream() const {
+  if (!peers_.is_filter(peers_.get_local_id()) || local_.summary.health == Health::kDown || !loader_.get_fraction()) {
+    return std::nullopt;
+  }
+  const auto is_current = [this](NodeId node) {
+    return peers_.can_fetch_from(node) && peers_.get_peer(node).summary.is_current;
+  };
+  if (is_current(*loader_.get_donor())) return std::nullopt;
+  const std::optional<NodeId> substitute = selector_.select_donor(loader_.get_donor());
+  if (!substitute || !is_current(*substitute)) return std::nullopt;
+  // A recovery may have abandoned batches that the donor's partitions include.
+  const bool has_same_epoch =
+      peers_.get_peer(*substitute).summary.applied.view.epoch == store_.get_applied().view.epoch;
+  return has_same_epoch ? substitute : std::nullopt;
+}
+
 void Subscriber::update_subscription() {
   if (const auto primary = std::exchange(unacknowledged_primary_, std::nullopt)) {
     outbox_.send(*primary, Acknowledge{store_.get_applied()});
@@ -174,7 +191,7 @@ void Subscriber::update_subscription() {
     if (clock_.poll_timer(first_donor_time_, kEvaluationInterval)) start_snapshot(std::nullopt);
   }
   if (const std::optional<NodeId> source = loader_.get_donor() ? loader_.get_donor() : pinned_source_) {
-    return update_streams(source, std::nullopt);
+    return update_streams(find_substitute_upstream().value_or(*source), std::nullopt);
   }
   if (!store_.has_version()) return update_streams(std::nullopt, std::nullopt);
   update_streams(selector_.select_upstream(),

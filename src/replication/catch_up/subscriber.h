@@ -43,6 +43,8 @@ class Subscriber {
   void start_snapshot(std::optional<NodeId> suggested_donor);
   void send_retained_batches(NodeId target);
   void reload_if_ahead();
+  /// Returns the node to stream from during a transfer whose donor is unreachable or not current.
+  [[nodiscard]] std::optional<NodeId> find_substitute_upstream() const;
   void update_streams(std::optional<NodeId> upstream, std::optional<NodeId> primary);
   void restart_stream(NodeId source);
 

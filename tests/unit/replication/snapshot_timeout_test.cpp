@@ -149,5 +149,58 @@ TEST_F(SnapshotTimeoutTest, StalledDonorIsReplaced) {
   EXPECT_TRUE(wait_until_verified(3s));
 }
 
+/// kFilter serves while it loads a slow snapshot, because it does not reach the other filter.
+class ServingLoaderTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kSessionCount = 8000;
+
+  void SetUp() override {
+    cluster.options.max_sessions = 1'000'000;
+    cluster.options.ring_bytes_max = 16384;
+    cluster.options.chunk_bytes = 8192;
+    cluster.start_all();
+    for (const NodeId id : {0, 1, 2, 4}) cluster.cut_link(id, kFilter);
+    for (int step = 0; step < 20; ++step) cluster.insert_sessions(kSessionCount / 20, ProofLevel::kStrong);
+    cluster.get_node(kFilter).event_listener = [this](const Event& event) {
+      if (event.kind == EventKind::kSnapshotStarted) donor = event.node;
+    };
+    for (const NodeId id : kVoters) cluster.get_node(id).part_transmission_time = 20ms;
+    restore_voter_links();
+    ASSERT_TRUE(cluster.run_until([this] { return cluster.get_node(kFilter).get_status().snapshot_fraction > 0; }));
+  }
+
+  void restore_voter_links() {
+    cluster.cut_links.clear();
+    cluster.cut_link(4, kFilter);
+  }
+
+  void expect_new_session_without_a_new_snapshot() {
+    const TestNode& filter = cluster.get_node(kFilter);
+    ASSERT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
+    cluster.run_for(200ms);
+    ASSERT_EQ(filter.get_status().health, Health::kDegraded);
+    ASSERT_FALSE(filter.get_status().is_verified);
+    EXPECT_TRUE(filter.table.find({Address::from_ipv4(kSessionCount + 1), Address::from_ipv4(0)}));
+    restore_voter_links();
+    ASSERT_TRUE(cluster.run_until([this] { return cluster.are_all_ready(); }, 30s));
+    EXPECT_EQ(filter.get_status().counters.snapshots_started, 2);  // One at the start, and this one.
+  }
+
+  TestCluster cluster{3, 2};
+  NodeId donor = 0;
+};
+
+TEST_F(ServingLoaderTest, GetsNewSessionsWhileItsDonorIsSilent) {
+  cluster.cut_link(donor, kFilter);
+  expect_new_session_without_a_new_snapshot();
+}
+
+TEST_F(ServingLoaderTest, GetsNewSessionsWhileItsDonorIsNotCurrent) {
+  for (const NodeId id : {0, 1, 2, 4}) {
+    if (id != donor) cluster.cut_link(donor, id);
+  }
+  expect_new_session_without_a_new_snapshot();
+}
+
 }  // namespace
 }  // namespace seawall::replication

@@ -129,6 +129,11 @@ TEST(Campaign, StalledSnapshotRequestsDelayNoExpiry) {
   expect_no_violation(generate_scenario(509'182), "stall-links {3,4,5} start=1014 duration=12195");
 }
 
+// Filter 4 is in use while it loads a snapshot, and its donor is cut off.
+TEST(Campaign, LoadingFilterGetsNewSessionsWithoutItsDonor) {
+  expect_no_violation(generate_scenario(73'122'446), "partition {2} start=1010");
+}
+
 TEST(Campaign, SeedsReplayMessageForMessage) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     const std::string trace = record_trace(seed);
