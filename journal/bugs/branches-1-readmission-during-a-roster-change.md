@@ -1,4 +1,4 @@
-# branches-1: a recovery overlooks a readmission under a newer roster (open)
+# branches-1: a recovery overlooks a readmission under a newer roster
 
 **Found by:** a model tester (branches).
 
@@ -9,6 +9,6 @@ It stays unready if the removal was acknowledged, or if A keeps its disk.
 
 **Cause:** Commit 3a33f92. One of the new roster's two filters need not be among two of the old roster's three. Before that commit, the readmission waited.
 
-**Proposed fix:** `ViewState::holds_every_commit` is false while the uncommitted tail has a `SetRoster`.
+**Fix:** `ViewState::holds_every_commit` is false while the uncommitted tail has a `SetRoster`.
 
-**Test:** `PrimaryWithAnUnacknowledgedRosterChangeAwaitsTheThirdVoter`, expected to fail.
+**Test:** `PrimaryWithAnUnacknowledgedRosterChangeAwaitsTheThirdVoter`.

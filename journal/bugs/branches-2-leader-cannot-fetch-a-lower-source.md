@@ -1,4 +1,4 @@
-# branches-2: a recovery's leader cannot fetch a source with a lower version (open)
+# branches-2: a recovery's leader cannot fetch a source with a lower version
 
 **Found by:** a model tester (branches).
 
@@ -9,6 +9,6 @@ overloaded machine, where the earlier code also took up to 16 s. Without a drain
 **Cause:** Commit 8b9f8c5 lets a leader choose a source below its own image. `StreamServer::needs_snapshot` is false for a subscriber with the higher version,
 so the fetch never starts. The leader aborts after 1.5 s, and another voter with such an image starts before a drained one does.
 
-**Proposed fix:** `ViewChangeInitiator::run_fetch` starts the snapshot itself if its image is unrelated to the source's table.
+**Fix:** `ViewChangeInitiator::run_fetch` starts the snapshot itself if its image is unrelated to the source's table.
 
-**Test:** `VotersWithUnrelatedImagesRecoverFromADrainedVoter`, expected to fail.
+**Test:** `VotersWithUnrelatedImagesRecoverFromADrainedVoter`.

@@ -26,6 +26,7 @@ class Subscriber {
 
   /// While it is set, this node catches up with `source` alone, and gives up its own branch for it.
   void pin_source(std::optional<NodeId> source);
+  void start_snapshot(std::optional<NodeId> suggested_donor);
   /// Returns the subscription to send in a poll to `target`.
   [[nodiscard]] std::optional<Subscription> get_subscription(NodeId target) const;
   [[nodiscard]] std::optional<NodeId> get_upstream() const { return upstream_; }
@@ -40,7 +41,6 @@ class Subscriber {
   bool try_voters_first(NodeId source);
   void keep_sessions(const Batch& batch);
   void send_abandoned_inserts(NodeId target, const Summary& summary);
-  void start_snapshot(std::optional<NodeId> suggested_donor);
   void send_retained_batches(NodeId target);
   void reload_if_ahead();
   /// Returns the node to stream from during a transfer whose donor is unreachable or not current.

@@ -123,7 +123,13 @@ bool ViewState::holds_every_commit() const {
   const View& view = store_.get_stored().view;
   const std::optional<NodeId> excluded = version_1_voter_time_ == kNever ? find_excluded_voter() : std::nullopt;
   const bool is_in_every_commit = own_fences_.contains(view) || (excluded && excluded != peers_.get_local_id());
-  return store_.is_intact() && is_in_every_commit && foreign_fence_ <= view;
+  // A backup may have applied this change, and the quorums of its roster need not intersect those of this node's.
+  const auto changes_roster = [](const LogEntry& entry) {
+    return std::ranges::any_of(decode_batch(*entry.message).records,
+                               [](const Record& record) { return std::holds_alternative<record::SetRoster>(record); });
+  };
+  return store_.is_intact() && is_in_every_commit && foreign_fence_ <= view &&
+         std::ranges::none_of(store_.get_log().get_tail(), changes_roster);
 }
 
 bool ViewState::can_acknowledge() const {

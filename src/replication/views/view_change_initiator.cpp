@@ -262,7 +262,11 @@ std::optional<ViewPlan> ViewChangeInitiator::run_fetch() {
       clock_.has_elapsed(source.summary_time, kResponseTimeout) ||
       clock_.has_elapsed(std::max(phase_time_, loader_.get_progress_time()), stall_timeout)) {
     abort();
+    return std::nullopt;
   }
+  // A source reports `needs_snapshot` only if its version is the higher one.
+  const std::optional<ViewChain>& chain = answers_.at(*source_).chain;
+  if (chain && store_.has_unrelated_image(*chain) && !loader_.get_donor()) subscriber_.start_snapshot(source_);
   return std::nullopt;
 }
 

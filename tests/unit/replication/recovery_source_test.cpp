@@ -1,6 +1,3 @@
-// Each test shows a known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
-
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/replication/test_cluster.h"
@@ -18,7 +15,7 @@ bool wait_until_ready(TestCluster& cluster, NodeId node, Duration timeout) {
   return cluster.run_until([&] { return cluster.get_node(node).get_status().health == Health::kReady; }, timeout);
 }
 
-TEST(KnownRecoverySourceIssues, PrimaryWithAnUnacknowledgedRosterChangeAwaitsTheThirdVoter) {
+TEST(RecoverySource, PrimaryWithAnUnacknowledgedRosterChangeAwaitsTheThirdVoter) {
   TestCluster cluster{3, 3};
   cluster.limits.timeouts.fill(60s);
   cluster.start_all();
@@ -41,12 +38,12 @@ TEST(KnownRecoverySourceIssues, PrimaryWithAnUnacknowledgedRosterChangeAwaitsThe
   cluster.cut_links.clear();
   cut_links_between(cluster, {0, 1, 4, 5}, {2, 3});
   const bool overlooks_view = wait_until_ready(cluster, 4, 5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(overlooks_view), "overlooks_view");
+  EXPECT_FALSE(overlooks_view);
   cluster.cut_links.clear();
   EXPECT_TRUE(wait_until_ready(cluster, 4, 5s));
 }
 
-TEST(KnownRecoverySourceIssues, VotersWithUnrelatedImagesRecoverFromADrainedVoter) {
+TEST(RecoverySource, VotersWithUnrelatedImagesRecoverFromADrainedVoter) {
   TestCluster cluster{3, 2};
   cluster.start_all();
   for (int restart_count = 0; restart_count < 2; ++restart_count) {  // Each restart raises the epoch of the images.
@@ -66,7 +63,7 @@ TEST(KnownRecoverySourceIssues, VotersWithUnrelatedImagesRecoverFromADrainedVote
     for (const SharedBytes& record : image) ASSERT_TRUE(node.replica.restore_record(*record));
   }
   const bool has_recovered = wait_until_ready(cluster, 0, 20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_recovered), "has_recovered");
+  EXPECT_TRUE(has_recovered);
 }
 
 }  // namespace
