@@ -80,6 +80,45 @@ Against f0971ee, the median rate is 4% lower and the rejoin is no slower, but th
 added delay from 177 to 253 ms. The two runs of ad34af0 with the longest delays also waited longer for the host than any run of f0971ee, and those
 two commits did not run alternately, so these runs do not show whether the code or the host caused that rise.
 
+### With 4151d0b
+
+The same method. **Only one of the three runs of 4151d0b passed.** No run disconnected a session, and at least 99.99% of the joins succeeded in each.
+
+| Measure | 1fad856 | 4151d0b |
+|---|---|---|
+| Seed | 27345, 31349, 1002 | 25269, 8443, 10796 |
+| Verdict | All passed | **Invalid**, passed, **failed** |
+| Violations of P1 | 0, 0, 0 | 0, 0, 2 |
+| Violations of P4 | 0, 0, 0 | 0, 0, 3 |
+| Withdrawals without a fault | 0, 0, 0 | 41, 0, 0 |
+| Established packets dropped | 0, 0, 0 | 0, 0, 0 |
+| Packets lost on the way to the killed filter | 8,639, 7,973, 6,832 | 9,809, 7,754, 7,296 |
+| Million packets per filter CPU-second | 3.03, 3.03, 3.08 | 2.09, 2.18, 2.16 |
+| Slowest rejoin, s | 3.46, 2.92, 2.76 | 4.87, 4.48, 4.08 |
+| Peak memory of a node, GB | 1.94, 1.94, 1.96 | **2.17**, 2.08, 2.07 |
+| Peak memory of a filter, GB | Not reported | 1.96, 1.96, 1.96 |
+| Longest gap for a player, ms | 67, 67, 67 | 137, 100, 100 |
+| Propagation p50, ms | 1.5, 1.6, 1.6 | 5.6, 5.4, 5.8 |
+| Propagation p99, ms | 6.3, 6.3, 6.3 | 26.1, 10.5, 14.3 |
+| Longest propagation, ms | 31, 30, 26 | 119, 116, 67 |
+| Added delay p50, ms | 0.22, 0.22, 0.22 | 0.42, 0.32, 0.34 |
+| Added delay p99, ms | 0.88, 0.98, 0.85 | 17.9, 3.6, 19.5 |
+| Longest added delay, ms | 23, 24, 20 | 132, 171, 614 |
+| Total wait of the CPUs for the host, s | 10, 32, 5 | 510, 14, 8 |
+| Machine stalls that the lab detected | 0, 0, 0 | 11, 0, 0 |
+
+In the invalid run, 80 checks failed within 1 s of a machine stall, and a tracker exceeded the scenario's bound of 2 GiB by 23 MB.
+The nodes' reasons for the 41 withdrawals are unknown: the lab ran without `--keep`, and then deletes the logs of an invalid run.
+
+In the failed run, `filter-1` at 68.0 s and `filter-7` at 73.0 s did not forward a session 250 ms after its handshake. At 69.6 s, three joins to
+servers that were not flooded failed without a fault. The propagation rows are `propagation_ms`, whose maximum of 67 ms shows that it omits those
+two sessions. No node logged a withdrawal other than a drain. The logs had one slow iteration of a replication thread: 54 ms at `filter-4`, in live messages,
+with no CPU time. The cause was not determined. The lab detected no stall and the CPUs waited only 8 s for the host, so nothing points to the host
+for this failure, or for that run's p99 delay of 19.5 ms and longest delay of 614 ms.
+
+By the medians, a filter scrubs 29% fewer packets per CPU-second than in the release, a rejoin takes 54% longer, and the p99 delay is 20 times as long.
+None of those three medians of 4151d0b is worse than that of ad34af0, but the longest added delay and the peak memory are. Later commits were not measured.
+
 ## `full-attack`
 
 All six runs failed, and none dropped a packet of an established session. Release 0.1.0 failed only because its lab did not reach the load.
