@@ -240,7 +240,7 @@ the first test of `EditOrder` fails for stalls of 25,008 to 25,099 ms.
 
 ## Changes after bb239c3
 
-A model reviewer who had written none of them read the changes to `tests` up to **0bf3d21**, the last reviewed commit. `scenarios`, `lab` and the simulator did not change.
+A model reviewer who had written none of them read the changes to `tests` up to **0bf3d21**. `scenarios`, `lab` and the simulator did not change.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -254,6 +254,18 @@ A model reviewer who had written none of them read the changes to `tests` up to 
 | `RefusedStopStaysRefusedWhileAnotherFilterRestarts` | Moved, and a harder case took its mark | **As strict.** `NewStopIsGrantedIfTheInsertQuorumIsAlreadyLost` requires the grant that makes that case fail, so a fix must replace it. |
 | The lab's router (00b6854) | It shares the nodes' `BfdTransport`, and so defers a timeout after its own stall | **No check is weaker, but the router is more tolerant.** It accepts a node's silence for longer by its own stall, up to 120 ms instead of 60, also if that stall is too short to be recorded. The checker excuses packets for no longer than before. Fewer withdrawals in the lab therefore say nothing about BIRD. |
 | All others | Marks removed, tests moved, or assertions added | **As strict or stricter.** Each other new mark covers only its test's last check. |
+
+## Changes after 0bf3d21
+
+A model reviewer who had written none of them read the changes to `tests` up to **72b01ba**, the last reviewed commit. `scenarios`, `lab` and the simulator did not change.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `repeated_burst.py` (704e952) | The expected failure also requires a pause of the flood | **Stricter,** because the old conditions remain. It is still weaker than the release. It infers the pause from admitted packets, so a filter in use that wrongly drops them looks the same. |
+| `test_any_other_excess_fails` (704e952) | Its records have a pause throughout | **As strict.** Each case must still fail by the old conditions. |
+| `VethTest` (2321e85) | The sending interface has a `pfifo` qdisc | **As strict.** Packet counts, deadlines and assertions are unchanged. The queue precedes XDP, so it hides no drop by the program or its socket. |
+| `ReturningImageTest`, `HoldHistoryTest` | A fixture's constant became a parameter | **As strict.** Each default is the old value. |
+| `recovery_source_test.cpp`, `refusal_cache_test.cpp`, `test_history_timeout_decrease.py` | Moved, and four marks removed | **Stricter.** The assertions are unchanged. |
 
 ## Checks that are still weaker
 
