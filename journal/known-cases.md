@@ -100,3 +100,13 @@ of the machine were busy. It requires 16 verified filters within 90 s. Every con
 |---|---|---|
 | 2 | 3 of 3 [failed](bugs/disks-2-snapshots-restart-after-a-stall.md) | 0 after 90.2 s, 16 after 90.3 s, 0 after 90.5 s |
 | 4 | 3 of 3 passed | 16 after 38.4, 40.0 and 40.4 s |
+
+## Tier 1 of the core and the rules, after 8189cbf
+
+Each case ran once, unchanged, on two cores of a busy machine; the run was stopped before the last two. 48 passed, 2 failed and 13 were invalid.
+
+| Result | Cases |
+|---|---|
+| Failed | `K3/filters-cut-off`, which failed above too. `K1/stale-tracker`: the router had no route for 20 ms, for an unknown reason; on 13c320d with four cores it passed 6 of 6 runs. |
+| Invalid, as in earlier runs | Both of `replication-2`, `disks-2` and `api-1`; `expiry-15/long-absence`, `operator-1/capacity-restart`, `K9/corrupted-entries`, `api-2/rollback-target`, `api-3/edits-blocked`, `record-6/edits-blocked` |
+| Newly invalid | `answers-1/pending-push-unstarted-nodes`: its SIGTERM would break the insert quorum, so the filter now [waits](bugs/replicas-2-stops-break-a-quorum.md) |

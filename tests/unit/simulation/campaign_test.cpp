@@ -67,6 +67,11 @@ TEST(Campaign, SessionIsEstablishedInTimeAfterThePrimaryLosesPower) {
   EXPECT_NONFATAL_FAILURE(expect_no_violation(generate_scenario(52'000'895), "power-loss {}+primary"), "has_violation");
 }
 
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST(Campaign, VoterWhoseClockStoppedRevivesNoSession) {
+  EXPECT_NONFATAL_FAILURE(expect_no_violation(generate_scenario(91'004'452), "pause-with-clock {0}"), "has_violation");
+}
+
 // The primary's clock rate is 200%, and a ready filter receives the activation before the rule set's content.
 TEST(Campaign, PushOnAFastPrimaryOutlastsTheRuleSwapGrace) {
   const CampaignResult result = run_campaign({.first_seed = 97'740, .seed_count = 1, .thread_count = 1});
