@@ -90,6 +90,10 @@ class VethTest : public testing::Test {
   /// Sets `group` and `ports`.
   void open_group(PortGroupOptions options) {
     if (options.udp.local == Endpoint{}) options.udp.local = kInnerEndpoint;
+    // Without XDP, veth uses a backlog per CPU, so a qdisc that another CPU drains can reorder packets.
+    if (options.xdp_interface.empty()) {
+      run_in_outer_namespace([] { run_shell("tc qdisc replace dev outer root noqueue"); });
+    }
     group = std::make_unique<PortGroup>(options);
     for (size_t index = 0; index < options.port_count; ++index) ports.push_back(group->open_port(index));
   }
