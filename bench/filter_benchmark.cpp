@@ -4,7 +4,7 @@
 
 #include "attacks/report_builder.h"
 #include "bench/site.h"
-#include "filter/sampler.h"
+#include "filter/sampling/sampler.h"
 #include "io/clock.h"
 
 namespace seawall::bench {

@@ -8,7 +8,7 @@
 #include "filter/filter.h"
 #include "packet/builder.h"
 #include "packet/parser.h"
-#include "rules/parser.h"
+#include "rules/formats/parser.h"
 
 // Clients join under a flood at one filter of a site, on a simulated clock, with the default limits and every port
 // open.

@@ -7,13 +7,13 @@
 #include <map>
 #include <random>
 
-#include "rules/codec.h"
-#include "rules/diff.h"
-#include "rules/formatter.h"
-#include "rules/impact.h"
-#include "rules/parser.h"
-#include "rules/rule_set.h"
-#include "rules/server_edit.h"
+#include "rules/changes/diff.h"
+#include "rules/changes/impact.h"
+#include "rules/changes/server_edit.h"
+#include "rules/formats/codec.h"
+#include "rules/formats/formatter.h"
+#include "rules/formats/parser.h"
+#include "rules/lookup/rule_set.h"
 
 namespace seawall::rules {
 namespace {

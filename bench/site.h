@@ -5,7 +5,7 @@
 
 #include "filter/shared_state.h"
 #include "packet/builder.h"
-#include "rules/parser.h"
+#include "rules/formats/parser.h"
 
 // The site that the packet benchmarks filter for: 45,000 servers with Zipf popularity and 100,000 denied prefixes.
 namespace seawall::bench {

@@ -2,7 +2,7 @@
 #include <benchmark/benchmark.h>
 
 #include "packet/builder.h"
-#include "rules/parser.h"
+#include "rules/formats/parser.h"
 #include "tracker/confirmer.h"
 #include "tracker/mirror_intake.h"
 #include "tracker/summary_cipher.h"

@@ -11,7 +11,7 @@
 #include "lab/checker/fault.h"
 #include "lab/checker/findings.h"
 #include "lab/checker/history.h"
-#include "rules/limits.h"
+#include "rules/model/limits.h"
 
 namespace seawall::lab {
 

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "lab/scenario/scenario.h"
-#include "rules/spec.h"
+#include "rules/model/spec.h"
 
 namespace seawall::lab {
 

@@ -10,7 +10,7 @@
 #include "base/file.h"
 #include "io/clock.h"
 #include "lab/traffic/address_plan.h"
-#include "rules/parser.h"
+#include "rules/formats/parser.h"
 
 namespace seawall::lab {
 

@@ -7,7 +7,7 @@
 
 #include "lab/scenario/section.h"
 #include "lab/traffic/address_plan.h"
-#include "rules/spec.h"
+#include "rules/model/spec.h"
 
 namespace seawall::lab {
 namespace {

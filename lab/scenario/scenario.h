@@ -7,7 +7,7 @@
 
 #include "config/text_input.h"
 #include "lab/traffic/settings.h"
-#include "rules/limits.h"
+#include "rules/model/limits.h"
 
 // The content of a scenario file. docs/scenarios.md describes each key.
 namespace seawall::lab {

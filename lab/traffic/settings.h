@@ -8,7 +8,7 @@
 
 #include "base/time.h"
 #include "config/cluster_config.h"
-#include "rules/limits.h"
+#include "rules/model/limits.h"
 
 // Rates and counts are site-wide unless a member says otherwise. Start times count from Engine::begin_timeline().
 // Packet sizes are IP packet sizes; the lab raises one that is too small for its headers and 20 bytes of UDP payload.

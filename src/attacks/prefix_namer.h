@@ -2,7 +2,7 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include "rules/rule_set.h"
+#include "rules/lookup/rule_set.h"
 
 namespace seawall::attacks {
 

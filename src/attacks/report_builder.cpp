@@ -4,7 +4,7 @@
 
 #include "attacks/prefix_namer.h"
 #include "attacks/service_key.h"
-#include "rules/syntax.h"
+#include "rules/formats/syntax.h"
 
 namespace seawall::attacks {
 namespace {

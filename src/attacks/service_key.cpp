@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "rules/syntax.h"
+#include "rules/formats/syntax.h"
 
 namespace seawall::attacks {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "rules/rule_set.h"
+#include "rules/lookup/rule_set.h"
 
 namespace seawall::attacks {
 

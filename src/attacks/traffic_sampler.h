@@ -5,7 +5,7 @@
 #include "attacks/overwrite_ring.h"
 #include "base/time.h"
 #include "filter/verdict.h"
-#include "rules/rule_set.h"
+#include "rules/lookup/rule_set.h"
 
 // Attack accounting, from the packet to the event:
 //

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "filter/verdict.h"
-#include "rules/rule_set.h"
+#include "rules/lookup/rule_set.h"
 
 namespace seawall::filter {
 

@@ -211,7 +211,7 @@ void Filter::cap_sessions(const rules::RuleSet& rules) {
   for (const Packet* packet : std::span(hits_.data(), hit_count_)) meter.prefetch_tags(get_state(*packet).flow_hash);
   for (size_t position = 0; position < hit_count_; ++position) {
     const bool is_sampled = cap_countdown_.select_next();
-    if (is_sampled || meter.is_suspect(get_state(*hits_[position]).flow_hash)) {
+    if (is_sampled || meter.is_metered(get_state(*hits_[position]).flow_hash)) {
       cap_session(position, is_sampled);
     }
   }

@@ -5,9 +5,9 @@
 #include <span>
 #include <utility>
 
+#include "filter/admission/flow_admission.h"
 #include "filter/counters.h"
-#include "filter/flow_admission.h"
-#include "filter/session_cap.h"
+#include "filter/limits/session_cap.h"
 #include "filter/shared_state.h"
 #include "filter/verdict.h"
 #include "session/hashed_key.h"

@@ -14,7 +14,7 @@
 #include "node/attacks/periodic_thread.h"
 #include "node/node_descriptor.h"
 #include "node/workers/forwarding_probe.h"
-#include "rules/rule_set.h"
+#include "rules/lookup/rule_set.h"
 
 namespace seawall {
 namespace {

@@ -1,6 +1,6 @@
 #include "soft_state/active_flow_table.h"
 
-#include "rules/rule_set.h"
+#include "rules/lookup/rule_set.h"
 #include "session/source.h"
 
 namespace seawall::soft_state {

@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "rules/rule_set.h"
+#include "rules/lookup/rule_set.h"
 #include "session/address_index.h"
 #include "session/hint.h"
 #include "tracker/companion_table.h"

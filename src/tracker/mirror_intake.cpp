@@ -5,7 +5,7 @@
 #include "base/branchless.h"
 #include "packet/datagram_groups.h"
 #include "packet/parser.h"
-#include "rules/reflector_ports.h"
+#include "rules/model/reflector_ports.h"
 #include "tracker/payload_hash.h"
 #include "tracker/token.h"
 

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "packet/packet.h"
-#include "rules/rule_set.h"
+#include "rules/lookup/rule_set.h"
 #include "session/address_index.h"
 #include "session/hashed_key.h"
 #include "session/table.h"

@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "rules/rule_set.h"
+#include "rules/lookup/rule_set.h"
 #include "session/tick.h"
 #include "tracker/counters.h"
 #include "tracker/decaying_counters.h"

@@ -4,7 +4,7 @@
 #include <optional>
 #include <span>
 
-#include "rules/profile.h"
+#include "rules/model/profile.h"
 
 namespace seawall::tracker {
 

@@ -2,10 +2,10 @@
 #include <xxhash.h>
 
 #include "base/file.h"
-#include "rules/codec.h"
-#include "rules/formatter.h"
-#include "rules/parser.h"
-#include "rules/rule_set.h"
+#include "rules/formats/codec.h"
+#include "rules/formats/formatter.h"
+#include "rules/formats/parser.h"
+#include "rules/lookup/rule_set.h"
 #include "tests/fuzz/fuzz_target.h"
 
 namespace seawall::fuzz {

@@ -1,9 +1,9 @@
 // Change requests and results, change logs and CSV inventories. Whatever is accepted must leave a loadable set.
-#include "rules/codec.h"
-#include "rules/inventory.h"
-#include "rules/parser.h"
-#include "rules/rule_editor.h"
-#include "rules/rule_set.h"
+#include "rules/changes/rule_editor.h"
+#include "rules/formats/codec.h"
+#include "rules/formats/inventory.h"
+#include "rules/formats/parser.h"
+#include "rules/lookup/rule_set.h"
 #include "tests/fuzz/fuzz_target.h"
 
 namespace seawall::fuzz {

@@ -1,9 +1,9 @@
 // Rule files. An accepted text must compile, and survive formatting and encoding unchanged.
 #include "base/file.h"
-#include "rules/codec.h"
-#include "rules/formatter.h"
-#include "rules/parser.h"
-#include "rules/rule_set.h"
+#include "rules/formats/codec.h"
+#include "rules/formats/formatter.h"
+#include "rules/formats/parser.h"
+#include "rules/lookup/rule_set.h"
 #include "tests/fuzz/fuzz_target.h"
 
 namespace seawall::fuzz {

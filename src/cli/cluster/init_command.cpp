@@ -8,7 +8,7 @@
 #include "cli/common/command.h"
 #include "cli/common/host_list.h"
 #include "config/text_input.h"
-#include "rules/formatter.h"
+#include "rules/formats/formatter.h"
 
 namespace seawall {
 namespace {

@@ -14,7 +14,7 @@
 #include "io/clock.h"
 #include "io/http/cluster_status.h"
 #include "replication/model/status.h"
-#include "rules/codec.h"
+#include "rules/formats/codec.h"
 
 namespace seawall {
 namespace {

@@ -4,8 +4,8 @@
 #include "cli/cluster/shell_command.h"
 #include "cli/common/progress.h"
 #include "io/disk/disk_file_system.h"
-#include "rules/codec.h"
-#include "rules/formatter.h"
+#include "rules/formats/codec.h"
+#include "rules/formats/formatter.h"
 #include "storage/rule_store.h"
 
 namespace seawall {

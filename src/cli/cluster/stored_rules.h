@@ -6,7 +6,7 @@
 #include "base/time.h"
 #include "cli/cluster/upgrade_plan.h"
 #include "config/cluster_config.h"
-#include "rules/spec.h"
+#include "rules/model/spec.h"
 
 namespace seawall {
 

@@ -7,7 +7,7 @@
 #include "cli/common/text_table.h"
 #include "cli/inspect/sample_client.h"
 #include "cli/rules/rules_client.h"
-#include "filter/coverage.h"
+#include "filter/sampling/coverage.h"
 #include "node/admin/filter_endpoints.h"
 
 namespace seawall {

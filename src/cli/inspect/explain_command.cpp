@@ -10,7 +10,7 @@
 #include "packet/builder.h"
 #include "packet/mirror_format.h"
 #include "packet/parser.h"
-#include "rules/syntax.h"
+#include "rules/formats/syntax.h"
 
 namespace seawall {
 namespace {

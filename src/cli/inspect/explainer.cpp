@@ -7,7 +7,7 @@
 #include "cli/rules/rules_client.h"
 #include "node/admin/filter_endpoints.h"
 #include "packet/parser.h"
-#include "rules/parser.h"
+#include "rules/formats/parser.h"
 #include "tracker/confirmer.h"
 #include "tracker/mirror_intake.h"
 

@@ -8,7 +8,7 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "cli/common/command.h"
-#include "rules/rule_set.h"
+#include "rules/lookup/rule_set.h"
 
 namespace seawall {
 

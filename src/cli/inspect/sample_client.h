@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "cli/common/command.h"
-#include "filter/sampler.h"
+#include "filter/sampling/sampler.h"
 
 namespace seawall {
 

@@ -12,7 +12,7 @@
 #include "cli/inspect/sample_client.h"
 #include "cli/rules/rules_client.h"
 #include "packet/parser.h"
-#include "rules/syntax.h"
+#include "rules/formats/syntax.h"
 
 namespace seawall {
 namespace {

@@ -9,10 +9,10 @@
 #include <cstdlib>
 
 #include "cli/rules/rules_report.h"
-#include "rules/change_log.h"
-#include "rules/codec.h"
-#include "rules/formatter.h"
-#include "rules/server_edit_json.h"
+#include "rules/changes/change_log.h"
+#include "rules/formats/codec.h"
+#include "rules/formats/formatter.h"
+#include "rules/formats/server_edit_json.h"
 
 namespace seawall {
 namespace {

@@ -8,7 +8,7 @@
 #include "cli/common/command.h"
 #include "cli/common/progress.h"
 #include "cli/rules/rules_client.h"
-#include "rules/server_edit.h"
+#include "rules/changes/server_edit.h"
 
 namespace seawall {
 

@@ -4,8 +4,8 @@
 #include <chrono>
 #include <future>
 
-#include "rules/change_request.h"
-#include "rules/codec.h"
+#include "rules/changes/change_request.h"
+#include "rules/formats/codec.h"
 
 namespace seawall {
 namespace {

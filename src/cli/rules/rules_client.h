@@ -9,7 +9,7 @@
 
 #include "cli/common/command.h"
 #include "io/http/admin_client.h"
-#include "rules/spec.h"
+#include "rules/model/spec.h"
 
 namespace seawall {
 

@@ -9,11 +9,11 @@
 #include "cli/rules/rules_change.h"
 #include "cli/rules/rules_commands.h"
 #include "cli/rules/rules_report.h"
-#include "rules/codec.h"
-#include "rules/formatter.h"
-#include "rules/parser.h"
-#include "rules/rule_set.h"
-#include "rules/rules_json.h"
+#include "rules/formats/codec.h"
+#include "rules/formats/formatter.h"
+#include "rules/formats/parser.h"
+#include "rules/formats/rules_json.h"
+#include "rules/lookup/rule_set.h"
 
 namespace seawall {
 namespace {

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "cli/common/text_table.h"
-#include "rules/codec.h"
-#include "rules/impact.h"
+#include "rules/changes/impact.h"
+#include "rules/formats/codec.h"
 
 namespace seawall {
 namespace {

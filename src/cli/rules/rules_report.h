@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cli/rules/rules_client.h"
-#include "rules/diff.h"
+#include "rules/changes/diff.h"
 
 namespace seawall {
 

@@ -4,10 +4,10 @@
 #include "cli/rules/rules_change.h"
 #include "cli/rules/rules_commands.h"
 #include "cli/rules/rules_report.h"
-#include "rules/formatter.h"
-#include "rules/inventory.h"
-#include "rules/parser.h"
-#include "rules/syntax.h"
+#include "rules/formats/formatter.h"
+#include "rules/formats/inventory.h"
+#include "rules/formats/parser.h"
+#include "rules/formats/syntax.h"
 
 namespace seawall {
 namespace {

@@ -12,7 +12,7 @@
 #include "cli/common/progress.h"
 #include "cli/common/text_table.h"
 #include "cli/sessions/session_client.h"
-#include "rules/session_file.h"
+#include "rules/formats/session_file.h"
 #include "session/entry_codec.h"
 
 namespace seawall {

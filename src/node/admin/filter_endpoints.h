@@ -2,7 +2,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "filter/sampler.h"
+#include "filter/sampling/sampler.h"
 #include "node/admin/admin_api.h"
 
 namespace seawall {

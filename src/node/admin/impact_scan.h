@@ -4,7 +4,7 @@
 #include <functional>
 #include <mutex>
 
-#include "rules/impact.h"
+#include "rules/changes/impact.h"
 #include "session/table.h"
 
 namespace seawall {

@@ -6,8 +6,8 @@
 
 #include "base/version.h"
 #include "node/build_id.h"
-#include "rules/codec.h"
-#include "rules/overrides.h"
+#include "rules/changes/overrides.h"
+#include "rules/formats/codec.h"
 
 namespace seawall {
 namespace {

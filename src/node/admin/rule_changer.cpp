@@ -8,9 +8,9 @@
 #include "node/admin/rules_endpoints.h"
 #include "node/replica/rule_batch_editor.h"
 #include "replication/model/timing.h"
-#include "rules/codec.h"
-#include "rules/hazards.h"
-#include "rules/push_merge.h"
+#include "rules/changes/hazards.h"
+#include "rules/changes/push_merge.h"
+#include "rules/formats/codec.h"
 
 namespace seawall {
 namespace {

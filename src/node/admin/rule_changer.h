@@ -6,8 +6,8 @@
 
 #include "node/admin/admin_api.h"
 #include "node/admin/impact_scan.h"
-#include "rules/impact.h"
-#include "rules/rule_editor.h"
+#include "rules/changes/impact.h"
+#include "rules/changes/rule_editor.h"
 
 namespace seawall {
 

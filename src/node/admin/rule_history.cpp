@@ -6,8 +6,8 @@
 
 #include "io/http/admin_client.h"
 #include "io/http/cluster_status.h"
-#include "rules/codec.h"
-#include "rules/push_merge.h"
+#include "rules/changes/push_merge.h"
+#include "rules/formats/codec.h"
 #include "storage/rule_store.h"
 
 namespace seawall {

@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "node/admin/admin_api.h"
-#include "rules/change_log.h"
-#include "rules/change_request.h"
+#include "rules/changes/change_log.h"
+#include "rules/changes/change_request.h"
 
 namespace seawall {
 

@@ -13,11 +13,11 @@
 #include "node/admin/rule_changer.h"
 #include "node/admin/rule_history.h"
 #include "node/replica/rule_batch_editor.h"
-#include "rules/codec.h"
-#include "rules/parser.h"
-#include "rules/rules_json.h"
-#include "rules/server_edit_json.h"
-#include "rules/syntax.h"
+#include "rules/formats/codec.h"
+#include "rules/formats/parser.h"
+#include "rules/formats/rules_json.h"
+#include "rules/formats/server_edit_json.h"
+#include "rules/formats/syntax.h"
 
 namespace seawall {
 namespace {

@@ -9,12 +9,12 @@
 #include "node/admin/rules_endpoints.h"
 #include "node/replica/rule_batch_editor.h"
 #include "replication/model/timing.h"
-#include "rules/codec.h"
-#include "rules/formatter.h"
-#include "rules/overrides.h"
-#include "rules/rules_json.h"
-#include "rules/server_edit.h"
-#include "rules/syntax.h"
+#include "rules/changes/overrides.h"
+#include "rules/changes/server_edit.h"
+#include "rules/formats/codec.h"
+#include "rules/formats/formatter.h"
+#include "rules/formats/rules_json.h"
+#include "rules/formats/syntax.h"
 #include "storage/rule_store.h"
 
 namespace seawall {

@@ -7,8 +7,8 @@
 #include "node/admin/endpoints.h"
 #include "node/admin/session_queries.h"
 #include "replication/replica.h"
-#include "rules/rule_set.h"
-#include "rules/session_file.h"
+#include "rules/formats/session_file.h"
+#include "rules/lookup/rule_set.h"
 #include "session/entry_codec.h"
 
 namespace seawall {

@@ -3,8 +3,8 @@
 #include <nlohmann/json.hpp>
 
 #include "io/clock.h"
-#include "rules/rule_set.h"
-#include "rules/session_file.h"
+#include "rules/formats/session_file.h"
+#include "rules/lookup/rule_set.h"
 
 namespace seawall {
 

@@ -6,11 +6,11 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "rules/codec.h"
-#include "rules/impact.h"
-#include "rules/overrides.h"
-#include "rules/rules_json.h"
-#include "rules/syntax.h"
+#include "rules/changes/impact.h"
+#include "rules/changes/overrides.h"
+#include "rules/formats/codec.h"
+#include "rules/formats/rules_json.h"
+#include "rules/formats/syntax.h"
 
 namespace seawall {
 namespace {

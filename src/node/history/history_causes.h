@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "rules/spec.h"
+#include "rules/model/spec.h"
 #include "storage/history_query.h"
 #include "storage/rule_store.h"
 

@@ -4,7 +4,7 @@
 #include "node/admin/session_queries.h"
 #include "node/history/history_causes.h"
 #include "node/history/history_recorder.h"
-#include "rules/syntax.h"
+#include "rules/formats/syntax.h"
 #include "storage/history_query.h"
 
 namespace seawall {

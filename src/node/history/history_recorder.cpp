@@ -6,7 +6,7 @@
 #include "io/thread/thread_priority.h"
 #include "node/admin/session_queries.h"
 #include "node/history/history_causes.h"
-#include "rules/rule_set.h"
+#include "rules/lookup/rule_set.h"
 #include "session/entry_codec.h"
 #include "storage/history_query.h"
 

@@ -7,10 +7,10 @@
 
 #include "io/thread/thread_heap.h"
 #include "node/node_descriptor.h"
-#include "rules/codec.h"
-#include "rules/compile_matcher.h"
-#include "rules/parser.h"
-#include "rules/rule_editor.h"
+#include "rules/changes/rule_editor.h"
+#include "rules/formats/codec.h"
+#include "rules/formats/parser.h"
+#include "rules/lookup/compile_matcher.h"
 
 namespace seawall {
 namespace {

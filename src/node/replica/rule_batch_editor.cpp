@@ -1,6 +1,6 @@
 #include "node/replica/rule_batch_editor.h"
 
-#include "rules/codec.h"
+#include "rules/formats/codec.h"
 
 namespace seawall {
 namespace {

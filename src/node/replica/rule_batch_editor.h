@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "replication/model/environment.h"
-#include "rules/rule_editor.h"
+#include "rules/changes/rule_editor.h"
 
 namespace seawall {
 

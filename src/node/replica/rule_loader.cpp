@@ -8,8 +8,8 @@
 
 #include "io/clock.h"
 #include "io/thread/thread_priority.h"
-#include "rules/codec.h"
-#include "rules/rule_set.h"
+#include "rules/formats/codec.h"
+#include "rules/lookup/rule_set.h"
 
 namespace seawall {
 namespace {

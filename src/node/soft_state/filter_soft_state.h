@@ -5,8 +5,8 @@
 #include <deque>
 
 #include "filter/counters.h"
+#include "filter/limits/usage_exchange.h"
 #include "filter/shared_state.h"
-#include "filter/usage_exchange.h"
 #include "node/soft_state/soft_state_handler.h"
 #include "node/workers/packet_plane.h"
 #include "soft_state/handover_log.h"

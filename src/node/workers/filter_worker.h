@@ -6,12 +6,12 @@
 #include <vector>
 
 #include "attacks/traffic_sampler.h"
-#include "filter/budget_divisor.h"
+#include "filter/admission/budget_divisor.h"
 #include "filter/filter.h"
-#include "filter/load_shedder.h"
 #include "filter/output_hasher.h"
-#include "filter/overload_detector.h"
-#include "filter/sampler.h"
+#include "filter/overload/load_shedder.h"
+#include "filter/overload/overload_detector.h"
+#include "filter/sampling/sampler.h"
 #include "io/datagram/datagram_port.h"
 #include "node/soft_state/filter_soft_state.h"
 #include "node/workers/input_age_monitor.h"

@@ -7,7 +7,7 @@
 #include "config/cluster_config.h"
 #include "io/datagram/socket_queue.h"
 #include "packet/builder.h"
-#include "rules/spec.h"
+#include "rules/model/spec.h"
 
 namespace seawall {
 

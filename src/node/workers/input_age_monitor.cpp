@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "replication/model/timing.h"
-#include "rules/rule_set.h"
+#include "rules/lookup/rule_set.h"
 
 namespace seawall {
 namespace {

@@ -76,7 +76,7 @@ void TrackerWorker::run_until_stopped(WorkerHandle& handle) {
     const bool follows_stall = is_mirror_outdated_;
     const auto mirrored = mirror_port_->receive(is_mirror_outdated_ ? 0ns : timeout);
     const BatchView& view = handle.begin_batch(mirrored.size());
-    follow_view(view);
+    apply_view(view);
     confirmer_.set_companions_pending(pending_scan_count_ != 0);  // Read before the queues that a scan fills.
     for (auto* queue : {&established_companions_, &loaded_companions_}) {
       queue->consume_all([&](const SessionKey& key) { confirmer_.record_companion(key, view.now); });
@@ -122,7 +122,7 @@ void TrackerWorker::sample_summary_rate(Instant now) {
   is_busy_ = count >= (now - std::exchange(rate_sample_time_, now)) / 1ms * kBusySummariesPerMillisecond;
 }
 
-void TrackerWorker::follow_view(const BatchView& view) {
+void TrackerWorker::apply_view(const BatchView& view) {
   if (view.now - previous_batch_time_ > kStallDurationMin) late_until_ = view.now + kStallRecoveryDuration;
   discard_outdated_output(previous_batch_time_, view.now, view);
   previous_batch_time_ = view.now;

@@ -54,7 +54,7 @@ class TrackerWorker {
 
  private:
   void sample_summary_rate(Instant now);
-  void follow_view(const BatchView& view);
+  void apply_view(const BatchView& view);
   /// Resends to each tracker whose silence has ended the summaries that it may have missed.
   void follow_silent_trackers(const BatchView& view);
   /// Discards the unsent summaries and confirmations of the flows whose idle timeout has passed since `stall_start`.

@@ -7,7 +7,7 @@
 #include "attacks/join_counter.h"
 #include "attacks/report_builder.h"
 #include "packet/builder.h"
-#include "rules/parser.h"
+#include "rules/formats/parser.h"
 
 namespace seawall::attacks {
 namespace {

@@ -1,4 +1,4 @@
-#include "filter/budget_divisor.h"
+#include "filter/admission/budget_divisor.h"
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/huge_array.h"
-#include "filter/limiter.h"
+#include "filter/admission/limiter.h"
 
 namespace seawall::filter {
 namespace {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "filter/challenge.h"
+#include "filter/admission/challenge.h"
 #include "packet/builder.h"
 #include "packet/parser.h"
 

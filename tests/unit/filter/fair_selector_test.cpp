@@ -1,8 +1,8 @@
-#include "filter/fair_selector.h"
+#include "filter/overload/fair_selector.h"
 
 #include <gtest/gtest.h>
 
-#include "filter/miss_counters.h"
+#include "filter/overload/miss_counters.h"
 
 namespace seawall::filter {
 namespace {

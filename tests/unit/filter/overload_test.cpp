@@ -1,8 +1,8 @@
 #include <functional>
 #include <set>
 
-#include "filter/overload_detector.h"
-#include "filter/sampler.h"
+#include "filter/overload/overload_detector.h"
+#include "filter/sampling/sampler.h"
 #include "packet/parser.h"
 #include "tests/unit/filter/test_filter.h"
 

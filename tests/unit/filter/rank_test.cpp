@@ -1,5 +1,5 @@
 #include "bench/join_simulation.h"
-#include "rules/formatter.h"
+#include "rules/formats/formatter.h"
 #include "tests/unit/filter/test_filter.h"
 
 namespace seawall::filter {

@@ -1,8 +1,8 @@
-#include "filter/sampler.h"
+#include "filter/sampling/sampler.h"
 
 #include <random>
 
-#include "filter/coverage.h"
+#include "filter/sampling/coverage.h"
 #include "tests/unit/filter/test_filter.h"
 
 namespace seawall::filter {

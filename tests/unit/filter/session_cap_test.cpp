@@ -1,6 +1,6 @@
 #include <deque>
 
-#include "filter/usage_exchange.h"
+#include "filter/limits/usage_exchange.h"
 #include "tests/unit/filter/test_filter.h"
 
 namespace seawall::filter {

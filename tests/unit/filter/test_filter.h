@@ -7,9 +7,9 @@
 #include <string>
 
 #include "filter/filter.h"
-#include "filter/load_shedder.h"
+#include "filter/overload/load_shedder.h"
 #include "packet/builder.h"
-#include "rules/parser.h"
+#include "rules/formats/parser.h"
 
 namespace seawall::filter {
 

@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "rules/codec.h"
-#include "rules/parser.h"
+#include "rules/formats/codec.h"
+#include "rules/formats/parser.h"
 #include "tests/unit/storage/storage_fixture.h"
 
 namespace seawall::storage {

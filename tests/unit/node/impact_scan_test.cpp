@@ -6,8 +6,8 @@
 #include <thread>
 
 #include "io/http/http_server.h"
-#include "rules/hazards.h"
-#include "rules/parser.h"
+#include "rules/changes/hazards.h"
+#include "rules/formats/parser.h"
 
 namespace seawall {
 namespace {

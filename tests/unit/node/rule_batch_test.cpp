@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "node/replica/rule_batch_editor.h"
-#include "rules/parser.h"
-#include "rules/syntax.h"
+#include "rules/formats/parser.h"
+#include "rules/formats/syntax.h"
 #include "tests/unit/replication/test_cluster.h"
 
 namespace seawall::replication {

@@ -1,7 +1,7 @@
 #include "base/file.h"
 #include "node/replica/rule_batch_editor.h"
 #include "node/replica/rule_history_policy.h"
-#include "rules/codec.h"
+#include "rules/formats/codec.h"
 #include "tests/unit/storage/storage_fixture.h"
 
 namespace seawall::storage {

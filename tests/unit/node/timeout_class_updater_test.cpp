@@ -8,8 +8,8 @@
 
 #include "io/clock.h"
 #include "replication/model/timing.h"
-#include "rules/parser.h"
-#include "rules/rule_set.h"
+#include "rules/formats/parser.h"
+#include "rules/lookup/rule_set.h"
 #include "tests/unit/lab/temporary_directory.h"
 #include "tests/unit/replication/test_cluster.h"
 

@@ -1,6 +1,6 @@
 #include "node/soft_state/tracker_soft_state.h"
 
-#include "rules/parser.h"
+#include "rules/formats/parser.h"
 #include "tests/unit/soft_state/test_context.h"
 
 namespace seawall::soft_state {

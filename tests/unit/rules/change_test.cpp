@@ -1,9 +1,9 @@
 // What a change of rule set shows before it is pushed: its differences and its impact on sessions.
 #include <gmock/gmock.h>
 
-#include "rules/diff.h"
-#include "rules/impact.h"
-#include "rules/parser.h"
+#include "rules/changes/diff.h"
+#include "rules/changes/impact.h"
+#include "rules/formats/parser.h"
 
 namespace seawall::rules {
 namespace {

@@ -1,13 +1,13 @@
-#include "rules/codec.h"
+#include "rules/formats/codec.h"
 
 #include <gmock/gmock.h>
 #include <rapidcheck.h>
 #include <xxhash.h>
 
-#include "rules/diff.h"
-#include "rules/formatter.h"
-#include "rules/parser.h"
-#include "rules/rule_set.h"
+#include "rules/changes/diff.h"
+#include "rules/formats/formatter.h"
+#include "rules/formats/parser.h"
+#include "rules/lookup/rule_set.h"
 #include "tests/unit/rules/random_spec.h"
 
 namespace seawall::rules {

@@ -1,11 +1,11 @@
-#include "rules/inventory.h"
+#include "rules/formats/inventory.h"
 
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
 
-#include "rules/parser.h"
-#include "rules/server_edit_json.h"
+#include "rules/formats/parser.h"
+#include "rules/formats/server_edit_json.h"
 
 namespace seawall::rules {
 namespace {

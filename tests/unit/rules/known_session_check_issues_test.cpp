@@ -3,10 +3,10 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "rules/codec.h"
-#include "rules/parser.h"
-#include "rules/rule_editor.h"
-#include "rules/syntax.h"
+#include "rules/changes/rule_editor.h"
+#include "rules/formats/codec.h"
+#include "rules/formats/parser.h"
+#include "rules/formats/syntax.h"
 
 namespace seawall::rules {
 namespace {

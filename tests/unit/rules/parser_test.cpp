@@ -1,10 +1,10 @@
-#include "rules/parser.h"
+#include "rules/formats/parser.h"
 
 #include <gmock/gmock.h>
 
-#include "rules/formatter.h"
-#include "rules/prefix_list.h"
-#include "rules/rule_set.h"
+#include "rules/formats/formatter.h"
+#include "rules/formats/prefix_list.h"
+#include "rules/lookup/rule_set.h"
 
 namespace seawall::rules {
 namespace {

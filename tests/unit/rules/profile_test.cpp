@@ -1,9 +1,9 @@
-#include "rules/profile.h"
+#include "rules/model/profile.h"
 
 #include <gmock/gmock.h>
 
 #include "config/toml_reader.h"
-#include "rules/codec.h"
+#include "rules/formats/codec.h"
 
 namespace seawall::rules {
 namespace {

@@ -4,12 +4,12 @@
 #include <random>
 #include <set>
 
-#include "rules/codec.h"
-#include "rules/formatter.h"
-#include "rules/parser.h"
-#include "rules/push_merge.h"
-#include "rules/rule_editor.h"
-#include "rules/syntax.h"
+#include "rules/changes/push_merge.h"
+#include "rules/changes/rule_editor.h"
+#include "rules/formats/codec.h"
+#include "rules/formats/formatter.h"
+#include "rules/formats/parser.h"
+#include "rules/formats/syntax.h"
 
 namespace seawall::rules {
 namespace {

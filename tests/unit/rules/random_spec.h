@@ -4,7 +4,7 @@
 #include <array>
 #include <random>
 
-#include "rules/spec.h"
+#include "rules/model/spec.h"
 
 namespace seawall::rules {
 

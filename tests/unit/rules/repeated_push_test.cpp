@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "rules/codec.h"
-#include "rules/parser.h"
-#include "rules/rule_editor.h"
+#include "rules/changes/rule_editor.h"
+#include "rules/formats/codec.h"
+#include "rules/formats/parser.h"
 
 namespace seawall::rules {
 namespace {

@@ -1,16 +1,16 @@
-#include "rules/rule_editor.h"
+#include "rules/changes/rule_editor.h"
 
 #include <gmock/gmock.h>
 #include <rapidcheck.h>
 
 #include <random>
 
-#include "rules/codec.h"
-#include "rules/formatter.h"
-#include "rules/hazards.h"
-#include "rules/parser.h"
-#include "rules/syntax.h"
-#include "rules/validation.h"
+#include "rules/changes/hazards.h"
+#include "rules/formats/codec.h"
+#include "rules/formats/formatter.h"
+#include "rules/formats/parser.h"
+#include "rules/formats/syntax.h"
+#include "rules/model/validation.h"
 
 namespace seawall::rules {
 namespace {

@@ -1,13 +1,13 @@
 // Compares the compiled structures with direct readings of the spec.
-#include "rules/rule_set.h"
+#include "rules/lookup/rule_set.h"
 
 #include <gmock/gmock.h>
 #include <rapidcheck.h>
 
 #include <set>
 
-#include "rules/parser.h"
-#include "rules/validation.h"
+#include "rules/formats/parser.h"
+#include "rules/model/validation.h"
 #include "tests/unit/rules/random_spec.h"
 
 namespace seawall::rules {

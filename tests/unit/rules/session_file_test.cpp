@@ -1,4 +1,4 @@
-#include "rules/session_file.h"
+#include "rules/formats/session_file.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "rules/hazards.h"
-#include "rules/parser.h"
+#include "rules/changes/hazards.h"
+#include "rules/formats/parser.h"
 
 namespace seawall::rules {
 namespace {

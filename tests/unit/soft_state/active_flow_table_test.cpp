@@ -1,7 +1,7 @@
 #include "soft_state/active_flow_table.h"
 
-#include "rules/parser.h"
-#include "rules/rule_set.h"
+#include "rules/formats/parser.h"
+#include "rules/lookup/rule_set.h"
 #include "tests/unit/soft_state/test_context.h"
 
 namespace seawall::soft_state {

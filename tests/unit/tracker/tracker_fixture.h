@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "packet/builder.h"
-#include "rules/parser.h"
+#include "rules/formats/parser.h"
 #include "tracker/confirmer.h"
 #include "tracker/mirror_intake.h"
 

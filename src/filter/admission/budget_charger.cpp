@@ -1,0 +1,194 @@
+#include "filter/admission/budget_charger.h"
+
+namespace seawall::filter {
+namespace {
+
+// A service's packet budget serves the stages of a flow in this order, and within a stage the flows by their rank. So
+// a flow is admitted only if its handshake can finish, and an admitted attacker starves neither handshakes nor players.
+constexpr Rank kHandshakeStage = Rank::kVerified;
+constexpr Rank kFirstPacketStage = Rank::kKnownAddress;
+constexpr Rank kRunningStage = Rank::kRetry;
+
+/// Real flows are confirmed within their handshake, so those that are not get only a fifth of the site's budgets. Flows
+/// that repeat for ever then cannot make new ones contend at other servers.
+constexpr uint32_t kRunningRateDivisor = 5;
+
+/// Within its own budget, a service with less load is not held to its share: it could burden no server.
+constexpr uint32_t kQuietServiceRateMax = 128;
+
+constexpr uint64_t kQuietPortKeyBit = uint64_t{1} << 63;
+
+Priority make_stage_priority(Rank stage, Rank flow_rank) {
+  if (flow_rank == Rank::kUnranked) return {stage, kWeightMax};
+  if (flow_rank >= Rank::kOverAllowance) return {Rank::kFirstAttempt, static_cast<Weight>(stage)};
+  return {stage, static_cast<Weight>(flow_rank)};
+}
+
+bool has_several_ports(const Candidate& candidate) {
+  return get_traits(candidate.traffic_class).is_per_service &&
+         candidate.service->ports.first != candidate.service->ports.last;
+}
+
+}  // namespace
+
+void BudgetCharger::begin_batch(const BatchContext& context) {
+  site_limits_ = context.rules->get_spec().site;
+  load_epoch_ = LoadMeter::to_epoch(context.now);
+  credit_epoch_ = JoinCreditTable::to_epoch(context.now);
+  load_increment_ = LoadMeter::kUnit * context.filters_in_use;
+  site_refusals_ = 0;
+  const SiteBudgets& site = state_.site_budgets;
+  is_site_contended_ = limiter_.is_contended(site.flows) || limiter_.is_contended(site.unconfirmed.packets) ||
+                       limiter_.is_contended(site.unconfirmed.bytes);
+  has_quorum_ = context.has_quorum;
+}
+
+Weight BudgetCharger::add_port_load(const Candidate& candidate, bool exceeds_weak_limit) const {
+  if (!has_several_ports(candidate) || candidate.rate == 0) return 0;
+  if (!exceeds_weak_limit && !limiter_.is_contended(candidate.budget->bucket)) return 0;
+  // In proportion to the budget: the highest weight is for a port that gets two thirds of it.
+  const uint32_t increment = load_increment_ * rules::kDefaultFlowRate / candidate.rate + 1;
+  const Weight weight = state_.budgets.find_port_load(candidate.budget_key, candidate.packet->destination_port)
+                            .add_load(increment, load_epoch_, candidate.load_credit);
+  // A flood at all ports loads every meter alike, so a finer step would only single out the players' port.
+  return weight == kWeightMax ? weight : std::min<Weight>(weight, 1);
+}
+
+Budget& BudgetCharger::find_quiet_port_budget(const Candidate& candidate) const {
+  const uint64_t key = candidate.budget_key | kQuietPortKeyBit;
+  return BudgetTable::find_or_insert(state_.budgets.locate_budget(key), key, limiter_.get_time(), load_epoch_);
+}
+
+Priority BudgetCharger::make_attempt_priority(const Candidate& candidate, Rank rank, bool is_promoted) const {
+  const Weight weight = add_port_load(candidate);
+  // The quiet ports' budget has no load of its own, so its meter records the retries at flooded ports, for 2 to 9 s.
+  if (rank == Rank::kRetry && weight == kWeightMax && candidate.traffic_class == TrafficClass::kNewFlow) {
+    find_quiet_port_budget(candidate).load.add_load(LoadMeter::kUnit, load_epoch_);
+  }
+  const bool has_weighted_retries =
+      is_promoted && has_several_ports(candidate) && find_quiet_port_budget(candidate).load.get_count(load_epoch_) != 0;
+  return {rank, weight, is_promoted, has_weighted_retries};
+}
+
+bool BudgetCharger::add_quiet_port_charge(const Candidate& candidate, Priority priority) {
+  if (priority.weight == kWeightMax || priority.rank >= Rank::kOverAllowance) return false;
+  return limiter_.add_charge(find_quiet_port_budget(candidate).bucket, candidate.rate / 4, priority) &&
+         limiter_.add_charge(candidate.budget->bucket, candidate.rate, {Rank::kVerified, 0});
+}
+
+void BudgetCharger::add_server_charge(const Candidate& candidate, TrafficClass traffic_class, RankedBucket& bucket,
+                                      bool is_verified) {
+  const std::optional<uint8_t> index = get_traits(traffic_class).server_total_index;
+  if (!index || candidate.service->entry_service_count <= 1) return;
+  // A profile's budget is what its own service bears. A total would only let floods at other services lower it.
+  if (traffic_class == TrafficClass::kNewFlow &&
+      candidate.service->limits->flows_per_second == rules::kUnstatedFlowRate) {
+    return;
+  }
+  // Each service keeps an equal share, and a sixteenth however many services its server has.
+  const uint32_t divisor = std::min<uint32_t>(candidate.service->entry_service_count, DebtDiscount::kFactorMax);
+  const uint32_t share = std::max(candidate.rate / divisor, limiter_.is_contended(bucket) ? 0 : kQuietServiceRateMax);
+  const bool may_exceed_share = candidate.budget->load.may_exceed(share, load_epoch_);
+  limiter_.share_last_charge(
+      bucket, state_.budgets.find_server_totals(candidate.server.index, candidate.service->entry_index).buckets[*index],
+      may_exceed_share && !is_verified ? divisor : 1);
+}
+
+bool BudgetCharger::add_provisional_charge(const Candidate& candidate, Priority priority) {
+  constexpr TrafficClass kClass = TrafficClass::kProvisional;
+  RankedBucket& bucket = find_bucket(candidate, kClass);
+  if (!limiter_.add_charge(bucket, get_rate(candidate, kClass), priority)) return false;
+  add_server_charge(candidate, kClass, bucket);
+  return true;
+}
+
+bool BudgetCharger::add_site_packet(const Candidate& candidate, Rank rank, SiteBudgets::Traffic& budgets,
+                                    uint32_t rate_divisor) {
+  const Priority priority{rank, candidate.weight};
+  return limiter_.add_charge(budgets.packets, site_limits_.packets_per_second, priority, rate_divisor) &&
+         limiter_.add_charge(budgets.bytes, site_limits_.bytes_per_second, priority,
+                             rate_divisor * candidate.packet->ip_length);
+}
+
+Reason BudgetCharger::charge_budgets(const Candidate& candidate, Rank rank, bool is_promoted) {
+  const TrafficClassTraits& traits = get_traits(candidate.traffic_class);
+  const Priority priority = make_attempt_priority(candidate, rank, is_promoted);
+  if (!limiter_.add_charge(candidate.budget->bucket, candidate.rate, priority) &&
+      !(has_several_ports(candidate) && add_quiet_port_charge(candidate, priority))) {
+    return traits.refusal;
+  }
+  add_server_charge(candidate, candidate.traffic_class, candidate.budget->bucket, rank == Rank::kVerified);
+  const uint32_t priority_bit = to_bit(rank, candidate.weight);
+  if (rank == Rank::kInvalid) rank = Rank::kOverAllowance;
+  const bool is_flow = starts_flow(candidate.traffic_class);
+  if ((is_flow &&
+       !limiter_.add_charge(state_.site_budgets.flows, site_limits_.flows_per_second, {rank, candidate.weight})) ||
+      !add_site_packet(candidate, rank, state_.site_budgets.unconfirmed)) {
+    if (is_flow) site_refusals_ |= priority_bit;
+    return Reason::kSiteBudget;
+  }
+  if (is_flow && !add_provisional_charge(candidate, make_stage_priority(kFirstPacketStage, rank))) {
+    return Reason::kPacketBudget;
+  }
+  limiter_.commit_charges();
+  return traits.admission;
+}
+
+Reason BudgetCharger::charge_admitted_flow(const Candidate& candidate, FlowCache::Entry entry, bool is_heavy) {
+  const TrafficClassTraits& traits = get_traits(candidate.traffic_class);
+  const Rank flow_rank = entry.priority.rank;
+  Priority priority = make_stage_priority(entry.is_in_handshake() ? kHandshakeStage : kRunningStage, flow_rank);
+  if (!entry.is_in_handshake()) {
+    // Running flows of a quiet port go before those of a flooded one, whatever their rank.
+    priority.weight = std::max<Weight>(flow_rank == Rank::kVerified ? 0 : 1, add_port_load(candidate));
+  }
+  if (is_heavy) priority.rank = Rank::kOverAllowance;
+  if (!limiter_.add_charge(candidate.budget->bucket, candidate.rate, priority)) return traits.refusal;
+  add_server_charge(candidate, candidate.traffic_class, candidate.budget->bucket);
+
+  // A flow that continues has shown as much as a retry.
+  const Rank site_rank =
+      is_heavy || flow_rank >= Rank::kOverAllowance ? Rank::kOverAllowance : std::min(flow_rank, Rank::kRetry);
+  const bool is_running = entry.kind == FlowCache::EntryKind::kProvisional && !entry.is_in_handshake();
+  // Without a quorum no player gets a session, so the site's budgets would fill up with players.
+  if (has_quorum_ || !is_running) {
+    SiteBudgets& site = state_.site_budgets;
+    if ((is_running && !add_site_packet(candidate, site_rank, site.running, kRunningRateDivisor)) ||
+        !add_site_packet(candidate, site_rank, site.unconfirmed)) {
+      return Reason::kSiteBudget;
+    }
+  }
+  limiter_.commit_charges();
+  return traits.admission;
+}
+
+Reason BudgetCharger::charge_active_flow(const Candidate& candidate, Rank rank, bool exceeds_weak_limit) {
+  // Flows of known addresses go before all running flows, but not before the first packets of retries.
+  static_assert(kFirstPacketStage == Rank::kKnownAddress);
+  const Priority priority{rank,
+                          rank == Rank::kKnownAddress ? kWeightMax : add_port_load(candidate, exceeds_weak_limit)};
+  if (!limiter_.add_charge(candidate.budget->bucket, candidate.rate, priority) ||
+      (exceeds_weak_limit && !add_provisional_charge(candidate, priority))) {
+    return Reason::kActiveFlowBudget;
+  }
+  if (has_quorum_ && !limiter_.add_charge(state_.site_budgets.active_packets, site_limits_.active_packets_per_second,
+                                          {rank, candidate.weight})) {
+    return Reason::kSiteBudget;
+  }
+  limiter_.commit_charges();
+  return Reason::kActiveFlow;
+}
+
+bool BudgetCharger::try_charge_challenge(const Candidate& candidate, Rank rank) {
+  // The site's bucket comes first, because the service's is a cache miss in a flood at all servers.
+  if (!limiter_.add_charge(state_.site_budgets.challenges, site_limits_.challenges_per_second,
+                           {rank, candidate.weight}) ||
+      !limiter_.add_charge(find_bucket(candidate, TrafficClass::kChallenge),
+                           get_rate(candidate, TrafficClass::kChallenge), {rank, add_port_load(candidate)})) {
+    return false;
+  }
+  limiter_.commit_charges();
+  return true;
+}
+
+}  // namespace seawall::filter

@@ -1,0 +1,159 @@
+#pragma once
+
+#include "filter/admission/traffic_class.h"
+#include "filter/shared_state.h"
+
+namespace seawall::filter {
+
+/// A packet that no session and no rule decides.
+struct Candidate {
+  const Packet* packet;
+  rules::ServerRef server;
+  uint64_t flow_hash;
+  // Admission sets the rest.
+  const rules::CompiledService* service;  ///< Only if the packet has ports.
+  FlowCache::Flow flow;
+  Budget* budget;  ///< Until add_load, only the slot at which the search for it starts.
+  uint64_t budget_key;
+  uint64_t port_hash;    ///< For the JoinCreditTable.
+  uint32_t load_credit;  ///< The load that the joins at the port explain.
+  uint32_t rate;
+  TrafficClass traffic_class;
+  Weight weight;  ///< Of the load on `budget`.
+  bool is_weight_lowered;
+  Reason reason;
+};
+
+/// One worker's charging of packets to the budgets of their service and of the site.
+class BudgetCharger {
+ public:
+  BudgetCharger(SharedState& state, Limiter& limiter) : state_(state), limiter_(limiter) {}
+
+  /// `context.rules` must not be null.
+  void begin_batch(const BatchContext& context);
+
+  /// Sets the class of `candidate` and selects its budget, without reading that.
+  void select_budget(Candidate& candidate, TrafficClass traffic_class) const {
+    candidate.traffic_class = traffic_class;
+    candidate.port_hash = JoinCreditTable::hash_port(*candidate.packet);
+    candidate.rate = get_rate(candidate, traffic_class);
+    candidate.budget_key = make_budget_key(candidate, traffic_class);
+    candidate.budget = locate_budget(candidate, traffic_class);
+  }
+
+  /// Counts the packet as offered to the selected budget. It must precede the calls below.
+  void add_load(Candidate& candidate) const {
+    candidate.budget =
+        &BudgetTable::find_or_insert(candidate.budget, candidate.budget_key, limiter_.get_time(), load_epoch_);
+    candidate.load_credit = state_.join_credits.get_count(candidate.port_hash, credit_epoch_);
+    const Weight weight = candidate.budget->load.add_load(load_increment_, load_epoch_, candidate.load_credit);
+    candidate.weight = lower_sampled_weight(candidate, weight);
+    candidate.is_weight_lowered = candidate.weight != weight;
+  }
+
+  /// A quick test: if it is true, charge_attempt refuses Rank::kUnranked.
+  bool is_contended(const Candidate& candidate) const {
+    return limiter_.is_contended(candidate.budget->bucket) ||
+           (starts_flow(candidate.traffic_class) && limiter_.is_contended(state_.site_budgets.flows));
+  }
+
+  /// Returns whether the selected budget was offered its rate, or 2,048 packets per second, in this or the previous
+  /// epoch. Epochs wrap and slots are reused, so a latch counts only while the load confirms it.
+  bool is_load_above_rate(const Candidate& candidate) const {
+    const uint32_t count = candidate.budget->load.get_count(load_epoch_);
+    const uint32_t threshold = LoadMeter::to_peak_count(candidate.rate);
+    return count >= threshold / 2 && candidate.budget->rate_latch.update_state(count >= threshold, load_epoch_);
+  }
+
+  /// The same for the load that gives kWeightMax.
+  bool is_load_at_max_weight(const Candidate& candidate) const {
+    return candidate.weight + int{candidate.is_weight_lowered} >= kWeightMax - 1 &&
+           candidate.budget->weight_latch.update_state(candidate.weight == kWeightMax, load_epoch_);
+  }
+
+  /// Returns whether a budget of the site that new flows need was contended at the start of the batch.
+  bool is_site_contended() const { return is_site_contended_; }
+
+  /// Charges a packet whose flow has no entry. Returns its class's reason for admission, or why it is refused.
+  /// `is_promoted` applies only to the service's own budget; see Priority.
+  Reason charge_attempt(const Candidate& candidate, Rank rank, bool is_promoted = false) {
+    const bool is_refused =
+        starts_flow(candidate.traffic_class) && (site_refusals_ & to_bit(rank, candidate.weight)) != 0;
+    return is_refused ? Reason::kSiteBudget : charge_budgets(candidate, rank, is_promoted);
+  }
+  /// Charges a packet of a provisional flow or an expected reply. `is_heavy` says that it exceeds a player's rate.
+  Reason charge_admitted_flow(const Candidate& candidate, FlowCache::Entry entry, bool is_heavy);
+  /// Beyond the limit on weak traffic, an active flow needs a token of the budget of provisional flows too.
+  Reason charge_active_flow(const Candidate& candidate, Rank rank, bool exceeds_weak_limit);
+  bool try_charge_challenge(const Candidate& candidate, Rank rank);
+
+ private:
+  /// One flow in 16 of weight 2 competes as weight 1, so that a popular server gets the joins that earn its credit.
+  static Weight lower_sampled_weight(const Candidate& candidate, Weight weight) {
+    return weight - (int{weight == 2} & int{candidate.flow_hash / 2 % 16 == 0});
+  }
+  static uint32_t to_bit(Rank rank, Weight weight) {
+    return 1U << (static_cast<int>(rank) * (kWeightMax + 1) + weight);
+  }
+  Reason charge_budgets(const Candidate& candidate, Rank rank, bool is_promoted);
+  /// Returns whether no_quorum_packets_per_second replaces the lower packets_per_second.
+  bool is_raised(const Candidate& candidate, TrafficClass traffic_class) const {
+    return traffic_class == TrafficClass::kProvisional && !has_quorum_ &&
+           candidate.service->limits->no_quorum_packets_per_second > candidate.service->limits->packets_per_second;
+  }
+  uint32_t get_rate(const Candidate& candidate, TrafficClass traffic_class) const {
+    if (traffic_class == TrafficClass::kNewFlow) return candidate.service->flow_rate;
+    const TrafficClassTraits& traits = get_traits(traffic_class);
+    const rules::ServerLimits& limits =
+        *(traits.is_per_service ? candidate.service->limits : candidate.server.policy->limits);
+    return is_raised(candidate, traffic_class) ? limits.no_quorum_packets_per_second : limits.*traits.rate;
+  }
+  uint64_t make_budget_key(const Candidate& candidate, TrafficClass traffic_class) const {
+    const uint64_t service_code = get_traits(traffic_class).is_per_service ? candidate.service->get_code() : 0;
+    // The raised budget has a bucket of its own, so that it does not start with the debt of the lower rate.
+    const uint64_t kind = is_raised(candidate, traffic_class) ? 15 : static_cast<uint64_t>(traffic_class) + 1;
+    return (service_code << 4 | kind) * rules::kServerIndexLimit + candidate.server.index;
+  }
+  /// A new flow needs its service's budgets for challenges and packets next, so their slots follow its own.
+  Budget* locate_budget(const Candidate& candidate, TrafficClass traffic_class) const {
+    const size_t offset = traffic_class == TrafficClass::kChallenge     ? 1
+                          : traffic_class == TrafficClass::kProvisional ? 2
+                                                                        : 0;
+    return state_.budgets.locate_budget(
+               make_budget_key(candidate, offset != 0 ? TrafficClass::kNewFlow : traffic_class)) +
+           offset;
+  }
+  RankedBucket& find_bucket(Budget* first_slot, uint64_t key) const {
+    return BudgetTable::find_or_insert(first_slot, key, limiter_.get_time(), load_epoch_).bucket;
+  }
+  RankedBucket& find_bucket(const Candidate& candidate, TrafficClass traffic_class) const {
+    return find_bucket(locate_budget(candidate, traffic_class), make_budget_key(candidate, traffic_class));
+  }
+  /// Extends the last pending charge, which is for the service's `bucket` of `traffic_class`, to its server's total.
+  /// A verified attempt is not held to its service's share, so that it goes before the floods at other services too.
+  void add_server_charge(const Candidate& candidate, TrafficClass traffic_class, RankedBucket& bucket,
+                         bool is_verified = false);
+  /// Adds a token of packets_per_second for a packet whose selected budget is another one.
+  bool add_provisional_charge(const Candidate& candidate, Priority priority);
+  /// Returns the weight of the packet's port within its service, which is 0 unless that has several and is contended.
+  Weight add_port_load(const Candidate& candidate, bool exceeds_weak_limit = false) const;
+  /// Counts the packet towards the load of its port, and returns its priority at its service's budget.
+  Priority make_attempt_priority(const Candidate& candidate, Rank rank, bool is_promoted) const;
+  Budget& find_quiet_port_budget(const Candidate& candidate) const;
+  /// The quiet ports of a service keep a quarter of its budget, whatever the rank of a flood at its other ports.
+  bool add_quiet_port_charge(const Candidate& candidate, Priority priority);
+  /// Charges the packet to `budgets`, which have the site's rates of packets and bytes divided by `rate_divisor`.
+  bool add_site_packet(const Candidate& candidate, Rank rank, SiteBudgets::Traffic& budgets, uint32_t rate_divisor = 1);
+
+  SharedState& state_;
+  Limiter& limiter_;
+  rules::SiteLimits site_limits_;
+  uint32_t load_epoch_ = 0;
+  uint32_t credit_epoch_ = 0;
+  uint32_t load_increment_ = 0;
+  uint32_t site_refusals_ = 0;  ///< The priorities of the new flows that the site's budgets refused in this batch.
+  bool is_site_contended_ = false;
+  bool has_quorum_ = true;
+};
+
+}  // namespace seawall::filter

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+
+#include "base/huge_array.h"
+#include "base/keyed_hash.h"
+#include "base/prefetch.h"
+#include "filter/admission/limiter.h"
+#include "filter/admission/load_meter.h"
+
+namespace seawall::filter {
+
+/// This filter's share of one budget of a service or an address, and the load that is offered to it.
+struct alignas(64) Budget {
+  std::atomic<uint64_t> key;
+  RankedBucket bucket;
+  LoadMeter load;
+  ThresholdLatch rate_latch;
+  ThresholdLatch weight_latch;
+};
+static_assert(sizeof(Budget) == 64);
+
+/// This filter's share of the budgets of rules::SiteLimits.
+struct SiteBudgets {
+  struct Traffic {
+    alignas(64) RankedBucket packets{};
+    alignas(64) RankedBucket bytes{};
+  };
+
+  alignas(64) RankedBucket flows{};
+  Traffic unconfirmed;
+  Traffic running;  ///< The part of `unconfirmed` for provisional flows after their handshake's packets.
+  alignas(64) RankedBucket challenges{};
+  alignas(64) RankedBucket active_packets{};
+};
+
+/// This filter's share of the totals of one server's services, by TrafficClassTraits::server_total_index.
+struct alignas(32) ServerTotals {
+  std::array<TokenBucket, 4> buckets;
+};
+
+/// The budgets that are in use, in fixed memory that all workers share.
+///
+/// A rule set can have billions of budgets, but one that has refilled needs no state, and the site's budget bounds how
+/// many have not. Accesses are relaxed: if two workers claim slots for one key, all later look-ups find the first.
+class BudgetTable {
+ public:
+  BudgetTable(size_t slot_count, const KeyedHash& hash)
+      : slots_(slot_count + 2 * kProbeCount), port_loads_(slot_count), multiplier_(hash(1) | 1) {}
+
+  /// Returns the first slot that may hold `key`. It reads no memory of the table.
+  Budget* locate_budget(uint64_t key) const { return &slots_[compute_index(key)]; }
+
+  static void prefetch(const Budget* first_slot) {
+    prefetch_memory(first_slot);
+    prefetch_memory(first_slot + 1);
+    prefetch_memory(first_slot + 2);
+  }
+
+  /// `key` is not 0, and `first_slot` is always the same for it: a result of locate_budget, or up to 8 slots later.
+  static Budget& find_or_insert(Budget* first_slot, uint64_t key, BucketTime now, uint32_t load_epoch) {
+    if (first_slot->key.load(std::memory_order_relaxed) == key) [[likely]] {
+      return *first_slot;
+    }
+    return probe_slots(first_slot, key, now, load_epoch);
+  }
+
+  /// Returns the load at one port of a service that has several. A service has few meters, so that a flood at all of
+  /// its ports does not disturb those of others. Ports share one only if they are a multiple of 251 apart.
+  LoadMeter& find_port_load(uint64_t key, uint16_t port) const {
+    return port_loads_[(compute_index(key) + port % 251) % port_loads_.size()];
+  }
+
+  /// Servers that collide here share their totals, and each of their services still keeps its equal share.
+  ServerTotals& find_server_totals(uint32_t server_index, uint32_t entry_index) const {
+    constexpr uint32_t kGoldenRatio = 0x9e37'79b9;
+    return server_totals_[(server_index + entry_index * kGoldenRatio) % kServerTotalCount];
+  }
+
+  void prefault_memory() const {
+    server_totals_.prefault();
+    slots_.prefault();
+    port_loads_.prefault();
+  }
+
+ private:
+  static constexpr size_t kProbeCount = 8;
+  static constexpr size_t kServerTotalCount = size_t{1} << 18;
+
+  size_t compute_index(uint64_t key) const {
+    constexpr uint64_t kGoldenRatio = 0x9e37'79b9'7f4a'7c15;
+    const uint64_t product = key * multiplier_;
+    return reduce_to_range((product ^ product >> 32) * kGoldenRatio, port_loads_.size());
+  }
+  static Budget& probe_slots(Budget* first_slot, uint64_t key, BucketTime now, uint32_t load_epoch);
+
+  HugeArray<Budget> slots_;
+  HugeArray<LoadMeter> port_loads_;
+  HugeArray<ServerTotals> server_totals_{kServerTotalCount};
+  uint64_t multiplier_;
+};
+
+}  // namespace seawall::filter

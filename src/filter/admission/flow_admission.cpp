@@ -1,0 +1,564 @@
+#include "filter/admission/flow_admission.h"
+
+#include <utility>
+
+#include "filter/admission/icmp_rank.h"
+#include "filter/limits/weak_traffic_limit.h"
+
+namespace seawall::filter {
+namespace {
+
+using Evidence = FlowCache::Evidence;
+using rules::Prerequisite;
+
+/// The packets that follow an admitted out-of-state data segment as provisional. A tracker adopts the connection only
+/// after the client has acknowledged the server's reply, and other segments may be in flight before that.
+constexpr uint8_t kAdoptionPacketCount = 4;
+
+/// Up to this limit, every admitted fragment counts as demand. Samples would be seconds apart, and in between the other
+/// filters would take the share that this one uses.
+constexpr uint32_t kCountedFragmentRateMax = 1000;
+
+/// The values of SharedState::first_fragment_verdicts.
+constexpr uint32_t kFirstFragmentPassed = 0;
+constexpr uint32_t kFirstFragmentDropped = 1;
+
+/// The values of SharedState::incomplete_datagrams.
+constexpr uint32_t kBeforeFirstFragment = 0;
+constexpr uint32_t kAfterFirstFragment = 1;
+
+/// Returns whether the latest first fragment of an address pair passed. A later drop gives its entry Rank::kInvalid.
+bool has_passed_first_fragment(const FlowCache::Flow& pair, FlowCache::Time now) {
+  const std::optional<FlowCache::Entry> entry = pair.touch_entry(now);
+  return entry && entry->priority.rank != Rank::kInvalid;
+}
+
+bool are_tcp_flags_valid(uint8_t flags) {
+  if ((flags & kTcpSyn) != 0) return (flags & (kTcpFin | kTcpRst)) == 0;
+  return (flags & (kTcpAck | kTcpRst)) != 0;
+}
+
+/// Returns false for an unspecified, loopback, multicast or broadcast address, from which a SYN must be ignored
+/// (RFC 9293, section 3.9.2.3). The operators are bitwise, because a flood makes the result unpredictable.
+bool is_valid_source(const Address& address) {
+  if (!address.is_ipv4()) return address.high != 0 && address.high >> 56 != 0xff;
+  const uint32_t network = address.to_ipv4() >> 24;
+  return (int{network != 0} & int{network != 127} & int{network >> 4 != 0xe} & int{address.to_ipv4() != UINT32_MAX}) !=
+         0;
+}
+
+bool is_new_udp_flow(const Candidate& candidate) {
+  return candidate.traffic_class == TrafficClass::kNewFlow && candidate.packet->protocol == kProtocolUdp;
+}
+
+bool is_invalid_first_packet(const Candidate& candidate) {
+  return is_new_udp_flow(candidate) && !may_start_udp_flow(*candidate.packet, *candidate.service->profile);
+}
+
+bool has_reflector_port(const Packet& packet) {
+  return packet.protocol == kProtocolUdp && rules::is_reflector_port(packet.source_port);
+}
+
+/// Returns whether ordinary traffic explains the candidate's reflector port. A NAT assigns ports from 1024 up (RFC
+/// 4787, REQ-3), and a server's own sockets can have ephemeral ports within the range of a service.
+bool may_be_client_or_reply(const Candidate& candidate) {
+  constexpr uint16_t kNatPortMin = 1024;
+  const Packet& packet = *candidate.packet;
+  const auto& ports = candidate.service->ports;
+  return packet.source_port >= kNatPortMin ||
+         (packet.destination_port >= kEphemeralPortMin && ports.first != ports.last);
+}
+
+/// Returns whether a tracker would take the server's echo of the candidate for a look-up, and expect its reply.
+/// Peers of a protected DNS server are exempt.
+bool is_forged_look_up(const Candidate& candidate) {
+  const Packet& packet = *candidate.packet;
+  return packet.source_port != packet.destination_port &&
+         rules::is_dns_query_at_narrow_range(*candidate.service, packet.source_port, packet.get_payload());
+}
+
+Prerequisite get_prerequisite(const Candidate& candidate) {
+  return is_new_udp_flow(candidate) ? candidate.service->profile->prerequisite : Prerequisite::kNone;
+}
+
+bool is_a2s_query(const Candidate& candidate) {
+  return candidate.traffic_class == TrafficClass::kQuery && is_a2s_request(*candidate.packet);
+}
+
+/// A source is an IPv4 address or an IPv6 /48.
+uint64_t get_source_key(const Address& source) {
+  return source.is_ipv4() ? source.low : source.high & ~uint64_t{0} << 16;
+}
+
+bool is_admission(Reason reason) { return get_disposition(reason) == Disposition::kForward; }
+
+}  // namespace
+
+void FlowAdmission::begin_batch(const BatchContext& context) {
+  rules_ = context.rules;
+  filters_in_use_ = context.filters_in_use;
+  charger_.begin_batch(context);
+  join_sampler_.credit_joins(state_, context);
+  now_ = to_bucket_time(context.now);
+  refusal_cache_.begin_batch(*context.rules, now_);
+  cache_time_ = FlowCache::to_time(context.now);
+  second_ = AllowanceTable::to_second(context.now);
+  has_quorum_ = context.has_quorum;
+  tick_.reset();
+  if (const Duration elapsed = context.now - demand_interval_start_; elapsed >= kDemandInterval) {
+    const int64_t look_up_count_max = elapsed / std::chrono::milliseconds(1) * kFirstSightLookUpsPerMillisecond;
+    has_look_up_shortage_ = std::exchange(candidate_count_, 0) > look_up_count_max;
+    demand_interval_start_ = context.now;
+  } else if (candidate_count_ > kDemandInterval.count() * kFirstSightLookUpsPerMillisecond) {
+    has_look_up_shortage_ = true;
+  }
+  if (context.now < look_up_interval_end_) return;
+  look_up_interval_end_ = context.now + std::chrono::milliseconds(1);
+  remaining_look_up_count_ = kFirstSightLookUpsPerMillisecond;
+}
+
+Tick FlowAdmission::get_tick() {
+  if (!tick_) tick_ = state_.table.get_clock().tick;
+  return *tick_;
+}
+
+[[gnu::flatten]] void FlowAdmission::classify_candidates(std::span<Candidate> candidates) {
+  candidate_count_ += std::ssize(candidates);
+  // Those for open ports grow from the front, and those for closed ports from the back.
+  std::array<Candidate*, kCandidateCountMax> storage;  // NOLINT(*-member-init): written before it is read
+  Candidate** open_end = storage.data();
+  Candidate** closed_begin = storage.end();
+  for (Candidate& candidate : candidates) {
+    if (!classify_candidate(candidate)) continue;
+    *(candidate.traffic_class == TrafficClass::kClosedPort ? --closed_begin : open_end++) = &candidate;
+  }
+  const std::span undecided(storage.data(), open_end);
+  const std::span closed(closed_begin, storage.end());
+  // Other instructions between prefetches would keep their page walks from overlapping.
+  for (const Candidate* candidate : closed) state_.hint_prefilter.prefetch(candidate->flow_hash);
+  for (const Candidate* candidate : undecided) candidate->flow.prefetch();
+  if (charger_.is_site_contended()) {
+    for (const Candidate* candidate : undecided) state_.attempt_sketch.prefetch(candidate->flow_hash);
+  } else {
+    for (const Candidate* candidate : undecided) state_.entry_prefilter.prefetch(candidate->flow_hash);
+  }
+  for (const Candidate* candidate : undecided) {
+    BudgetTable::prefetch(candidate->budget);
+    state_.join_credits.prefetch(candidate->port_hash);
+    prefetch_memory(&state_.budgets.find_server_totals(candidate->server.index, candidate->service->entry_index));
+  }
+  const auto hinted_end = std::remove_if(closed.begin(), closed.end(), [this](const Candidate* candidate) {
+    return !state_.hint_prefilter.may_contain(candidate->flow_hash, cache_time_);
+  });
+  const std::span possibly_hinted(closed.begin(), hinted_end);
+  for (Candidate* candidate : possibly_hinted) {
+    candidate->flow = state_.flow_cache.locate_flow(candidate->flow_hash);
+    candidate->flow.prefetch();
+  }
+  for (Candidate* candidate : undecided) admit_packet(*candidate);
+  for (Candidate* candidate : possibly_hinted) try_admit_by_entry(*candidate);
+  if (look_up_count_ != 0) look_up_sources();
+}
+
+bool FlowAdmission::classify_candidate(Candidate& candidate) {
+  const Packet& packet = *candidate.packet;
+  if (!packet.has_ports()) [[unlikely]] {
+    if (packet.fragment == Fragment::kLater) {
+      candidate.reason = Reason::kUnrelatedFragment;
+    } else {
+      candidate.reason = packet.is_icmp() ? admit_icmp(candidate) : Reason::kOtherProtocol;
+    }
+    return false;
+  }
+  if (packet.protocol == kProtocolTcp && !are_tcp_flags_valid(packet.tcp_flags)) {
+    candidate.reason = Reason::kInvalidTcpFlags;
+    return false;
+  }
+  candidate.service = &candidate.server.policy->find_service(Transport{packet.protocol}, packet.destination_port);
+  const TrafficClass traffic_class = classify_traffic(packet, *candidate.service);
+  if (traffic_class == TrafficClass::kClosedPort) {
+    candidate.reason = Reason::kClosedPort;
+    candidate.traffic_class = traffic_class;
+    return true;
+  }
+  charger_.select_budget(candidate, traffic_class);
+  candidate.flow = state_.flow_cache.locate_flow(candidate.flow_hash);
+  return true;
+}
+
+void FlowAdmission::admit_packet(Candidate& candidate) {
+  // This comes first: a late answer must not reach the server, even if a retry has admitted the flow meanwhile.
+  if ((candidate.packet->tcp_flags & (kTcpRst | kTcpAck)) == kTcpRst && try_accept_challenge_answer(candidate)) return;
+  if (candidate.flow.may_have_entry() && try_admit_by_entry(candidate)) return;
+  if (candidate.rate == 0) {
+    candidate.reason = get_traits(candidate.traffic_class).refusal;
+    return;
+  }
+  charger_.add_load(candidate);
+  const bool is_invalid = is_invalid_first_packet(candidate);
+  const bool is_restricted = is_invalid && restricts_invalid_packet(candidate);
+  const bool has_prerequisite = get_prerequisite(candidate) != Prerequisite::kNone;
+  if (!is_restricted && !has_prerequisite && !charger_.is_contended(candidate) && try_admit_unranked(candidate)) return;
+
+  if (is_a2s_query(candidate) && state_.challenge.verify_answer(*candidate.packet, get_tick())) {
+    candidate.flow.record_challenge_answer(cache_time_);
+  }
+  const Evidence evidence =
+      records_attempts(candidate.traffic_class) ? candidate.flow.record_attempt(cache_time_) : Evidence::kNone;
+  // A probable retry goes first within its rank.
+  if (charger_.is_site_contended() && evidence == Evidence::kNone && records_attempts(candidate.traffic_class) &&
+      state_.attempt_sketch.record_attempt(candidate.flow_hash)) {
+    candidate.weight = 0;
+  }
+  if (evidence != Evidence::kNone || state_.count_unused_answers(*candidate.packet, cache_time_) != 0 ||
+      try_take_look_up(candidate)) {
+    look_ups_[look_up_count_].candidate = &candidate;
+    look_ups_[look_up_count_++].evidence = evidence;
+  } else if (has_prerequisite) {
+    candidate.reason = Reason::kPrerequisite;
+  } else {
+    candidate.reason =
+        is_restricted ? admit_restricted_packet(candidate, evidence) : admit_with_rank(candidate, Rank::kFirstAttempt);
+    // A flood is cached only while it keeps its weight without the packets that the cache refuses.
+    // Below the budget, the drop of a forged look-up does not imply that other reflector ports lack tokens.
+    if (candidate.weight == kWeightMax && is_restricted == is_invalid && candidate.reason != Reason::kSiteBudget &&
+        candidate.service->is_open && get_disposition(candidate.reason) == Disposition::kDrop &&
+        is_valid_source(candidate.packet->source) &&
+        (!is_restricted || !is_forged_look_up(candidate) || charger_.is_load_above_rate(candidate))) {
+      refusal_cache_.insert_refusal(*candidate.packet, *candidate.service->profile, candidate.reason);
+    }
+  }
+}
+
+[[gnu::noinline]] bool FlowAdmission::try_accept_challenge_answer(Candidate& candidate) {
+  if (!candidate.service->is_open || !state_.challenge.verify_answer(*candidate.packet, get_tick())) return false;
+  const SessionKey key = make_inbound_key(*candidate.packet);
+  if (state_.record_challenge_answer(key, cache_time_))
+    new_flows_[new_flow_count_++] = {key, HintKind::kChallengeAnswer};
+  candidate.reason = Reason::kChallengeAnswer;
+  return true;
+}
+
+[[gnu::noinline]] bool FlowAdmission::try_admit_by_entry(Candidate& candidate) {
+  const std::optional<FlowCache::Entry> entry =
+      candidate.flow.touch_entry(cache_time_, has_quorum_ ? FlowCache::Renewal::kProvisional : FlowCache::Renewal::kAll,
+                                 [&] { return try_charge_renewal(candidate.packet->source); });
+  if (!entry) return false;
+  if (!has_quorum_ || entry->kind == FlowCache::EntryKind::kProvisional) {
+    state_.entry_prefilter.insert_flow(candidate.flow_hash, cache_time_);
+    if (entry->kind != FlowCache::EntryKind::kProvisional)
+      state_.hint_prefilter.insert_flow(candidate.flow_hash, cache_time_);
+  }
+  if (entry->kind == FlowCache::EntryKind::kProvisional && !is_entry_applicable(candidate, *entry)) return false;
+  charger_.select_budget(candidate, static_cast<TrafficClass>(static_cast<int>(TrafficClass::kProvisional) +
+                                                              static_cast<int>(entry->kind)));
+  charger_.add_load(candidate);
+  if (entry->kind == FlowCache::EntryKind::kActiveFlow) {
+    candidate.reason = admit_active_flow(candidate, entry->priority.rank);
+  } else {
+    candidate.reason = charger_.charge_admitted_flow(
+        candidate, *entry,
+        !entry->is_in_handshake() && is_heavy(*candidate.packet, *candidate.service->limits, candidate.flow_hash));
+  }
+  return true;
+}
+
+bool FlowAdmission::is_entry_applicable(const Candidate& candidate, const FlowCache::Entry& entry) const {
+  if (!candidate.service->is_open || candidate.traffic_class == TrafficClass::kQuery) return false;
+  if (entry.is_out_of_state && candidate.traffic_class != TrafficClass::kOutOfState) return false;
+  // Without a quorum no flow becomes a session, so running players depend on their entries.
+  if (entry.is_in_handshake() || !has_quorum_) return true;
+  if (entry.is_out_of_state || candidate.service->limits->flows_per_second == 0) return false;
+  return get_prerequisite(candidate) != Prerequisite::kTcpSession ||
+         state_.address_index.find(hash_pair(*candidate.packet)) == PairLevel::kStrongTcp;
+}
+
+Reason FlowAdmission::admit_active_flow(const Candidate& candidate, Rank rank) {
+  const Packet& packet = *candidate.packet;
+  const rules::ServerLimits& limits = *candidate.service->limits;
+  // One host may hold thousands of active flows, each at a player's rate, so those are metered by address.
+  const bool is_heavy_address = is_heavy(packet, limits, hash_pair(packet));
+  if (is_heavy_address) rank = Rank::kOverAllowance;
+  if (limits.session_cap == rules::SessionCap::kOff) {
+    return charger_.charge_active_flow(candidate, rank, false);
+  }
+  const WeakTrafficLimit weak_limit(state_, packet, candidate.server.index, *candidate.service, now_, filters_in_use_);
+  if (countdown_.select_next()) weak_limit.sample_demand();
+  const bool exceeds_weak_limit = weak_limit.get_debt() > (is_heavy_address ? WeakTrafficLimit::kExcessDebtMax
+                                                                            : WeakTrafficLimit::kActiveFlowDebtMax);
+  const Reason reason = charger_.charge_active_flow(candidate, rank, exceeds_weak_limit);
+  if (!exceeds_weak_limit && is_admission(reason)) weak_limit.add_packets(1);
+  return reason;
+}
+
+bool FlowAdmission::try_take_look_up(const Candidate& candidate) {
+  if ((has_look_up_shortage_ && records_attempts(candidate.traffic_class)) || remaining_look_up_count_ == 0) {
+    return false;
+  }
+  --remaining_look_up_count_;
+  return true;
+}
+
+// Answers have an allowance of their own. A browser queries many servers, so it has one for each.
+uint64_t FlowAdmission::hash_allowance(const Candidate& candidate, Evidence evidence) const {
+  uint64_t purpose = evidence == Evidence::kAnsweredChallenge ? 1 : 0;
+  if (!starts_flow(candidate.traffic_class)) purpose |= candidate.budget_key << 3;
+  if (is_a2s_query(candidate))
+    purpose |= candidate.packet->payload[4] % 4 << 1;  // Each of its three requests needs two packets.
+  return state_.flow_hash(get_source_key(candidate.packet->source), purpose);
+}
+
+// A flow is renewed every 5 s, so a source keeps the rank for five flows at most.
+bool FlowAdmission::try_charge_renewal(const Address& source) {
+  constexpr uint64_t kPurpose = 2;  // hash_allowance sets this bit only together with a budget key.
+  constexpr uint32_t kSecondsPerRenewal = 1;
+  return state_.allowances.charge_attempt(state_.flow_hash(get_source_key(source), kPurpose), Rank::kVerified, second_,
+                                          kSecondsPerRenewal);
+}
+
+[[gnu::noinline]] void FlowAdmission::look_up_sources() {
+  const std::span look_ups(look_ups_.data(), std::exchange(look_up_count_, 0));
+  const AddressIndex& index = state_.address_index;
+  for (SourceLookUp& look_up : look_ups) {
+    const Packet& packet = *look_up.candidate->packet;
+    look_up.pair_hash = hash_pair(packet);
+    look_up.remote_hash = look_up.evidence == Evidence::kTimelyRetry ? index.hash_remote(packet.source) : 0;
+    look_up.allowance_hash = hash_allowance(*look_up.candidate, look_up.evidence);
+  }
+  for (const SourceLookUp& look_up : look_ups) {
+    index.prefetch(look_up.pair_hash);
+    index.prefetch(look_up.remote_hash);
+    state_.allowances.prefetch(look_up.allowance_hash);
+  }
+  for (const SourceLookUp& look_up : look_ups) {
+    Candidate& candidate = *look_up.candidate;
+    // An earlier packet of the batch may have started the flow.
+    if (!candidate.flow.may_have_entry() || !try_admit_by_entry(candidate))
+      candidate.reason = admit_by_evidence(look_up);
+  }
+}
+
+Reason FlowAdmission::admit_by_evidence(const SourceLookUp& look_up) {
+  Candidate& candidate = *look_up.candidate;
+  const PairLevel level = state_.address_index.find(look_up.pair_hash);
+  const bool has_answered = look_up.evidence == Evidence::kAnsweredChallenge;
+  Rank rank = Rank::kFirstAttempt;
+  if (has_answered || level >= PairLevel::kStrong || state_.count_unused_answers(*candidate.packet, cache_time_) != 0) {
+    rank = Rank::kVerified;
+  } else if (level == PairLevel::kWeak) {
+    rank = Rank::kKnownAddress;
+  } else if (look_up.evidence == Evidence::kTimelyRetry) {
+    rank = state_.address_index.find(look_up.remote_hash) != PairLevel::kNone ? Rank::kKnownAddress : Rank::kRetry;
+  }
+
+  const Prerequisite prerequisite = get_prerequisite(candidate);
+  if ((prerequisite == Prerequisite::kRetry && rank == Rank::kFirstAttempt) ||
+      (prerequisite == Prerequisite::kTcpSession && level != PairLevel::kStrongTcp)) {
+    return Reason::kPrerequisite;
+  }
+  if (level == PairLevel::kNone && is_invalid_first_packet(candidate) && restricts_invalid_packet(candidate))
+    return admit_restricted_packet(candidate, look_up.evidence);
+  if (!charger_.is_contended(candidate) && try_admit_unranked(candidate)) return candidate.reason;
+
+  const bool is_within_allowance = rank == Rank::kFirstAttempt
+                                       ? state_.allowances.has_allowance(look_up.allowance_hash, second_)
+                                       : state_.allowances.charge_attempt(look_up.allowance_hash, rank, second_);
+  return admit_with_rank(candidate, is_within_allowance ? rank : Rank::kOverAllowance, has_answered);
+}
+
+// The data of a running flow matches no first packet either, and a reply can arrive before its hint.
+bool FlowAdmission::restricts_invalid_packet(const Candidate& candidate) const {
+  const Packet& packet = *candidate.packet;
+  if (!has_reflector_port(packet)) return charger_.is_load_at_max_weight(candidate);
+  // Peers of a protected NTP or DNS server may send from the port of that service.
+  const bool is_expected_port =
+      rules::may_hold_client_sockets(*candidate.service) || packet.source_port == packet.destination_port;
+  return !is_expected_port || charger_.is_load_above_rate(candidate);
+}
+
+Reason FlowAdmission::admit_restricted_packet(Candidate& candidate, Evidence evidence) {
+  // Its hint would let the flow pass outside the sixteenth. Weight 2 starts at about a sixteenth of the default budget.
+  if (is_forged_look_up(candidate) &&
+      (candidate.weight + int{candidate.is_weight_lowered} >= 2 || charger_.is_load_above_rate(candidate))) {
+    return Reason::kInvalidFirstPacket;
+  }
+  const bool may_be_legitimate = has_reflector_port(*candidate.packet)
+                                     ? !charger_.is_load_above_rate(candidate) && may_be_client_or_reply(candidate)
+                                     : evidence != Evidence::kNone;
+  if (may_be_legitimate && try_admit_unranked(candidate, Rank::kOverAllowance)) return candidate.reason;
+  return admit_with_rank(candidate, Rank::kInvalid);
+}
+
+[[gnu::noinline]] bool FlowAdmission::try_admit_unranked(Candidate& candidate, Rank flow_rank) {
+  candidate.reason = charger_.charge_attempt(candidate, Rank::kUnranked);
+  if (!is_admission(candidate.reason)) return false;
+  record_admission(candidate, flow_rank);
+  return true;
+}
+
+Reason FlowAdmission::admit_with_rank(const Candidate& candidate, Rank rank, bool has_answered_challenge) {
+  // A live host above its allowance, such as a proxy, takes the tokens that would go to the flood. Any other client
+  // still goes before it, by its own answer or by a retry.
+  const bool is_promoted = has_answered_challenge && rank == Rank::kOverAllowance && is_initial_syn(*candidate.packet);
+  const Reason reason = charger_.charge_attempt(candidate, rank, is_promoted);
+  if (is_admission(reason)) {
+    record_admission(candidate, rank);
+    if (reason != Reason::kAdmitted || rank > Rank::kRetry) return reason;
+    return std::array{Reason::kAdmittedVerified, Reason::kAdmittedKnownAddress,
+                      Reason::kAdmittedRetry}[static_cast<size_t>(rank)];
+  }
+  const Packet& packet = *candidate.packet;
+  // Whoever knows an address can spend its allowance, but must not keep it from being challenged.
+  if ((is_initial_syn(packet) || is_a2s_query(candidate)) && !has_answered_challenge &&
+      candidate.service->limits->tcp_challenge && is_valid_source(packet.source) &&
+      charger_.try_charge_challenge(candidate, std::min(rank, Rank::kFirstAttempt))) {
+    return Reason::kChallenged;
+  }
+  if (rank == Rank::kOverAllowance && starts_flow(candidate.traffic_class)) return Reason::kSourceAllowance;
+  return rank == Rank::kInvalid ? Reason::kInvalidFirstPacket : reason;
+}
+
+[[gnu::noinline]] void FlowAdmission::record_admission(const Candidate& candidate, Rank rank) {
+  // A server may answer a query with a challenge, and the browser then repeats the query at once. A TCP flow is
+  // adopted only if its next packet passes too.
+  if ((candidate.traffic_class == TrafficClass::kQuery || candidate.traffic_class == TrafficClass::kOutOfState) &&
+      rank != Rank::kVerified)
+    candidate.flow.backdate_attempt(cache_time_);
+  const Packet& packet = *candidate.packet;
+  rank = std::min(rank, Rank::kOverAllowance);
+  // A real client's bare ACK answers a segment of the server, so a tracker needs no further packet.
+  if (candidate.traffic_class == TrafficClass::kOutOfState && (packet.payload_length != 0 || !has_quorum_)) {
+    state_.insert_entry(candidate.flow_hash,
+                        {.priority = {rank, candidate.weight},
+                         .packet_count = FlowCache::kHandshakePacketCount - kAdoptionPacketCount,
+                         .is_out_of_state = true},
+                        cache_time_);
+  }
+  if (!starts_flow(candidate.traffic_class)) return;
+  // An unknown reflector starts no flow, or its further packets would pass outside the sixteenth.
+  if (has_reflector_port(packet) && state_.address_index.find(hash_pair(packet)) == PairLevel::kNone) return;
+  if (const uint32_t count = state_.count_unused_answers(packet, cache_time_); count != 0) {
+    state_.unused_answers.insert_pair(hash_pair(packet), cache_time_, count - 1);
+  }
+  new_flows_[new_flow_count_++] = {make_inbound_key(*candidate.packet), HintKind::kProvisionalFlow,
+                                   static_cast<uint8_t>(rank)};
+  if (candidate.weight > 1 || candidate.is_weight_lowered || candidate.load_credit != 0) {
+    // A flow whose weight was lowered stands for several others that had no chance.
+    join_sampler_.add_flow(make_inbound_key(*candidate.packet), candidate.port_hash,
+                           candidate.is_weight_lowered ? 8 : 1);
+  }
+  state_.insert_entry(candidate.flow_hash, {.priority = {rank, candidate.weight}}, cache_time_);
+}
+
+bool FlowAdmission::is_heavy(const Packet& packet, const rules::ServerLimits& limits, uint64_t hash) {
+  RateMeter& meter = state_.rate_meter;
+  const auto get_flow_limits = [&] { return FlowLimits{limits.get_guaranteed_rate(), limits.get_session_rate_cap()}; };
+  if (countdown_.select_next()) meter.add_sample(hash, packet.ip_length, get_flow_limits(), now_);
+  return meter.is_metered(hash) && meter.measure(hash, packet.ip_length, get_flow_limits(), now_) != FlowRate::kNormal;
+}
+
+void FlowAdmission::record_first_fragment(const Packet& packet) {
+  state_.first_fragment_verdicts.insert_pair(hash_datagram(packet), cache_time_, kFirstFragmentPassed);
+  state_.record_first_fragment(packet.source, packet.destination, cache_time_);
+  const uint64_t pair_hash = hash_pair(packet);
+  if (state_.hinted_fragment_pairs.find_value(pair_hash, cache_time_)) return;
+  state_.hinted_fragment_pairs.insert_pair(pair_hash, cache_time_, 0);
+  new_flows_[new_flow_count_++] = {{packet.source, packet.destination, 0, 0, Transport::kUdp},
+                                   HintKind::kFirstFragment};
+}
+
+void FlowAdmission::record_dropped_datagram(const Packet& packet) {
+  state_.first_fragment_verdicts.insert_pair(hash_datagram(packet), cache_time_, kFirstFragmentDropped);
+  // Otherwise one admitted datagram would let every reordered fragment of a reflector pass.
+  const uint64_t pair_hash = hash_pair(packet);
+  state_.unrelated_fragment_limiter.clear_token_count(pair_hash, cache_time_);
+  const FlowCache::Flow pair = state_.flow_cache.locate_flow(pair_hash);
+  if (has_passed_first_fragment(pair, cache_time_))
+    pair.insert_entry({.priority = {Rank::kInvalid, kWeightMax}}, cache_time_);
+}
+
+bool FlowAdmission::try_drop_incomplete_datagram(const Packet& packet) {
+  const uint64_t datagram_hash = hash_datagram(packet);
+  const std::optional<uint32_t> phase = state_.incomplete_datagrams.find_value(datagram_hash, cache_time_);
+  if (!phase) return false;
+  // The entry is renewed only once, so that it expires even if the sender reuses the identification.
+  if (phase == kBeforeFirstFragment) {
+    state_.incomplete_datagrams.insert_pair(datagram_hash, cache_time_, kAfterFirstFragment);
+  }
+  // The fragments that have passed stay in the server's memory, so their tokens are not refunded.
+  state_.unrelated_fragment_limiter.clear_token_count(hash_pair(packet), cache_time_);
+  state_.unrelated_fragment_limiter.enable_excess_burst(packet.destination, cache_time_);
+  return true;
+}
+
+void FlowAdmission::raise_fragment_share(Candidate& candidate) {
+  const double share = state_.limit_shares.get_share({candidate.packet->destination, LimitShares::kFragmentsCode});
+  candidate.rate =
+      static_cast<uint32_t>(std::clamp<double>(share * filters_in_use_ * candidate.rate, candidate.rate, UINT32_MAX));
+}
+
+// Anyone can forge a weak session and then send fragments from its address, so heavy and weak addresses rank lower.
+Reason FlowAdmission::admit_later_fragment(Candidate& candidate) {
+  const uint64_t pair_hash = hash_pair(*candidate.packet);
+  const FlowCache::Flow pair = state_.flow_cache.locate_flow(pair_hash);
+  pair.prefetch();
+  const PairLevel level = state_.address_index.find(pair_hash);
+  Rank rank = level >= PairLevel::kStrong ? Rank::kVerified : Rank::kKnownAddress;
+  // A forged first fragment must not affect an address with a session.
+  if (level == PairLevel::kNone) {
+    const uint64_t datagram_hash = hash_datagram(*candidate.packet);
+    const std::optional<uint32_t> verdict = state_.first_fragment_verdicts.find_value(datagram_hash, cache_time_);
+    if (verdict == kFirstFragmentDropped ||
+        state_.incomplete_datagrams.find_value(datagram_hash, cache_time_) == kAfterFirstFragment) {
+      return Reason::kUnrelatedFragment;
+    }
+    rank = verdict || has_passed_first_fragment(pair, cache_time_) ? Rank::kRetry : Rank::kInvalid;
+  }
+  if (rank != Rank::kInvalid && is_heavy(*candidate.packet, *candidate.server.policy->limits, pair_hash)) {
+    rank = level == PairLevel::kNone ? Rank::kOverAllowance : Rank::kFirstAttempt;
+  }
+  charger_.select_budget(candidate, TrafficClass::kFragment);
+  charger_.add_load(candidate);
+  if (rank == Rank::kInvalid) return admit_unrelated_fragment(candidate, pair_hash);
+  const bool is_divided_by_demand = filters_in_use_ > 1 && candidate.rate != 0;
+  const uint32_t site_rate = candidate.rate;
+  const bool is_near_limit = candidate.budget->bucket.total.get_debt(now_) > LimitShares::kNearLimitDebt;
+  if (is_divided_by_demand) raise_fragment_share(candidate);
+  const Reason reason = charger_.charge_attempt(candidate, rank);
+  const soft_state::LimitKey key{candidate.packet->destination, LimitShares::kFragmentsCode};
+  if (is_divided_by_demand && (is_near_limit || state_.limit_shares.get_share(key) != 0)) {
+    if (is_admission(reason) && site_rate <= kCountedFragmentRateMax) {
+      state_.limit_shares.add_sample({key, 1.0 / site_rate});
+    } else if (countdown_.select_next()) {
+      state_.limit_shares.add_sample({key, double{SampleCountdown::kPeriod} / site_rate});
+    }
+  }
+  return reason;
+}
+
+Reason FlowAdmission::admit_unrelated_fragment(const Candidate& candidate, uint64_t pair_hash) {
+  UnrelatedFragmentLimiter& limiter = state_.unrelated_fragment_limiter;
+  const Address& server = candidate.packet->destination;
+  const uint64_t datagram_hash = hash_datagram(*candidate.packet);
+  const bool has_token = limiter.has_token(server, now_);
+  const bool is_within_limit =
+      has_token || (limiter.has_excess_token(server, pair_hash, datagram_hash, filters_in_use_, now_, cache_time_) &&
+                    !state_.incomplete_datagrams.find_value(datagram_hash, cache_time_));
+  if (!is_within_limit || !is_admission(charger_.charge_attempt(candidate, Rank::kInvalid))) {
+    state_.incomplete_datagrams.insert_pair(datagram_hash, cache_time_, kBeforeFirstFragment);
+    return Reason::kUnrelatedFragment;
+  }
+  if (has_token) limiter.record_started_datagram(datagram_hash, cache_time_);
+  limiter.take_tokens(server, pair_hash, filters_in_use_, now_, cache_time_);
+  return Reason::kFragment;
+}
+
+[[gnu::noinline]] Reason FlowAdmission::admit_icmp(Candidate& candidate) {
+  const std::optional<Rank> rank = rank_icmp(*candidate.packet, state_, *rules_, cache_time_);
+  if (!rank) return Reason::kUnrelatedIcmp;
+  charger_.select_budget(candidate, TrafficClass::kIcmp);
+  charger_.add_load(candidate);
+  return charger_.charge_attempt(candidate, *rank);
+}
+
+}  // namespace seawall::filter

@@ -1,0 +1,131 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+
+#include "filter/admission/budget_charger.h"
+#include "filter/admission/join_sampler.h"
+#include "filter/overload/refusal_cache.h"
+#include "session/hint.h"
+
+namespace seawall::filter {
+
+/// One worker's admission of packets without a session: it ranks each by its evidence, and charges it to its budgets.
+class FlowAdmission {
+ public:
+  static constexpr size_t kCandidateCountMax = SessionTable::kHashedKeyCountMax;
+
+  FlowAdmission(SharedState& state, Limiter& limiter)
+      : state_(state), charger_(state, limiter), countdown_(state.flow_hash(0)) {}
+
+  /// `context.rules` must not be null.
+  void begin_batch(const BatchContext& context);
+
+  /// Returns the cache for first attempts, or null while it is empty or their addresses are still looked up.
+  const RefusalCache* find_refusal_cache() const {
+    return has_look_up_shortage_ && !refusal_cache_.is_empty() ? &refusal_cache_ : nullptr;
+  }
+  void count_skipped_candidates(size_t count) { candidate_count_ += static_cast<int64_t>(count); }
+
+  /// Sets the reason of each candidate, except that later fragments are left to admit_later_fragment.
+  void classify_candidates(std::span<Candidate> candidates);
+
+  /// Records that a first fragment passed without a session, and adds a hint for the other filters.
+  void record_first_fragment(const Packet& packet);
+  /// Records that a first fragment was dropped, so that its later fragments would only occupy the server's memory.
+  void record_dropped_datagram(const Packet& packet);
+  /// Returns whether an admitted first fragment must be dropped, because a later one of its datagram was. The remaining
+  /// ones are then dropped too. Call it before record_first_fragment, which lets the retransmission pass.
+  bool try_drop_incomplete_datagram(const Packet& packet);
+  /// Scales the selected rate to this filter's share by demand, because a session's fragments all reach one filter.
+  void raise_fragment_share(Candidate& candidate);
+  Reason admit_later_fragment(Candidate& candidate);
+
+  /// Returns the admissions, challenge answers and first fragments since the last call of clear_new_flows, which each
+  /// batch needs.
+  std::span<const Hint> get_new_flows() const { return {new_flows_.data(), new_flow_count_}; }
+  void clear_new_flows() { new_flow_count_ = 0; }
+
+  /// Returns the cluster's tick, which is read at most once per batch.
+  Tick get_tick();
+
+ private:
+  /// Looking up an address takes two cache misses. Beyond this rate, only flows that send a second packet are looked
+  /// up.
+  static constexpr uint32_t kFirstSightLookUpsPerMillisecond = 250;
+  /// During and after such an interval above that rate, the look-ups go to replies, which send no second packet.
+  static constexpr std::chrono::milliseconds kDemandInterval{32};
+
+  /// An attempt whose source is looked up after the others of its batch, so that the cache misses overlap.
+  struct SourceLookUp {
+    Candidate* candidate;
+    FlowCache::Evidence evidence;
+    uint64_t pair_hash;
+    uint64_t remote_hash;  ///< Only for a timely retry.
+    uint64_t allowance_hash;
+  };
+
+  uint64_t hash_pair(const Packet& packet) const {
+    return state_.address_index.hash_pair(packet.source, packet.destination);
+  }
+  uint64_t hash_datagram(const Packet& fragment) const {
+    return FragmentCache::hash_fragment(state_.flow_hash, fragment);
+  }
+  uint64_t hash_allowance(const Candidate& candidate, FlowCache::Evidence evidence) const;
+  /// Returns whether `source` may keep Rank::kVerified for a provisional flow whose entry is being renewed.
+  bool try_charge_renewal(const Address& source);
+
+  /// Returns whether the candidate is a TCP or UDP packet that admit_packet must decide. Otherwise it has its reason.
+  bool classify_candidate(Candidate& candidate);
+  void admit_packet(Candidate& candidate);
+  bool try_accept_challenge_answer(Candidate& candidate);
+  /// Returns false if the flow has no entry that applies.
+  bool try_admit_by_entry(Candidate& candidate);
+  /// Returns whether the provisional `entry` admits the candidate under the current rules.
+  bool is_entry_applicable(const Candidate& candidate, const FlowCache::Entry& entry) const;
+  Reason admit_active_flow(const Candidate& candidate, Rank rank);
+  bool try_take_look_up(const Candidate& candidate);
+  void look_up_sources();
+  Reason admit_by_evidence(const SourceLookUp& look_up);
+  /// Charges the attempt, and then starts its provisional flow or challenges it.
+  Reason admit_with_rank(const Candidate& candidate, Rank rank, bool has_answered_challenge = false);
+  /// Returns whether an invalid first packet is left to admit_restricted_packet. Otherwise it counts as a valid one.
+  bool restricts_invalid_packet(const Candidate& candidate) const;
+  /// Charges the packet to a sixteenth of its budget. A running flow also gets the tokens that every rank leaves, and
+  /// so does a possible client or reply from a reflector port while the load is below the budget.
+  /// A flood of DNS queries from port 53 to a narrow range gets no tokens.
+  Reason admit_restricted_packet(Candidate& candidate, FlowCache::Evidence evidence);
+  /// Returns whether the attempt passed without contention. Its provisional flow then has `flow_rank`.
+  bool try_admit_unranked(Candidate& candidate, Rank flow_rank = Rank::kFirstAttempt);
+  void record_admission(const Candidate& candidate, Rank rank);
+  /// Meters the packet under `hash`. Returns whether that flow or address exceeds the guaranteed rate of `limits`.
+  bool is_heavy(const Packet& packet, const rules::ServerLimits& limits, uint64_t hash);
+  /// Decides a later fragment from an unknown address, whose budget is selected.
+  Reason admit_unrelated_fragment(const Candidate& candidate, uint64_t pair_hash);
+  Reason admit_icmp(Candidate& candidate);
+
+  RefusalCache refusal_cache_;
+  SharedState& state_;
+  BudgetCharger charger_;
+  JoinSampler join_sampler_;
+  SampleCountdown countdown_;
+  const rules::RuleSet* rules_ = nullptr;
+  BucketTime now_ = 0;
+  uint32_t filters_in_use_ = 1;
+  FlowCache::Time cache_time_ = 0;
+  uint32_t second_ = 0;
+  bool has_quorum_ = true;
+  Instant look_up_interval_end_;
+  uint32_t remaining_look_up_count_ = 0;
+  Instant demand_interval_start_;
+  int64_t candidate_count_ = 0;  ///< Since demand_interval_start_.
+  bool has_look_up_shortage_ = false;
+  std::optional<Tick> tick_;
+  size_t look_up_count_ = 0;
+  size_t new_flow_count_ = 0;
+  std::array<SourceLookUp, kCandidateCountMax> look_ups_{};
+  std::array<Hint, 2 * kCandidateCountMax> new_flows_{};  ///< A first fragment can cause two hints.
+};
+
+}  // namespace seawall::filter

@@ -1,0 +1,186 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "base/error.h"
+#include "filter/admission/rank.h"
+#include "filter/admission/ranked_bucket.h"
+
+namespace seawall::filter {
+
+/// One worker's way of taking tokens.
+///
+/// A better priority tolerates more debt than a worse one, so each gets only what the better ones leave, and all
+/// together stay within the one rate. A burst is 0.3 s of the rate without a rank, and at most 0.825 s or 8 tokens more
+/// with one. The promised bound is 1 s: the rest covers the 120 ms for which a ready filter may not know that another
+/// has joined.
+///
+/// A packet may need tokens of several buckets. add_charge only reads, and commit_charges takes them all, so a refusal
+/// writes nothing and wastes no token.
+class Limiter {
+ public:
+  void begin_batch(Instant now, uint32_t filters_in_use) {
+    now_ = to_bucket_time(now);
+    filters_in_use_ = filters_in_use;
+  }
+
+  BucketTime get_time() const { return now_; }
+
+  /// Returns whether `bucket` has no token for Rank::kUnranked, whatever its rate.
+  bool is_contended(const RankedBucket& bucket) const { return bucket.total.get_debt(now_) > kBaseTolerance; }
+
+  /// Adds `token_count` tokens of the site-wide `rate` to the pending charges. If `bucket` has none for `priority`, it
+  /// discards all pending charges and returns false.
+  [[gnu::always_inline]] bool add_charge(RankedBucket& bucket, uint32_t rate, Priority priority,
+                                         uint32_t token_count = 1) {
+    if (rate == 0) return discard_charges();
+    const BucketTime token_cost = compute_cost(rate, filters_in_use_);
+    const BucketTime cost_max = token_count == 1 ? token_cost : std::min(token_cost, kBucketSecond) * UINT16_MAX;
+    const BucketTime debt = read_debt(bucket, cost_max);
+    TokenBucket* reserve = nullptr;
+    if (priority.rank == Rank::kInvalid || debt > compute_tolerance(token_cost, get_level(priority))) {
+      if (priority.rank == Rank::kVerified || priority.rank == Rank::kUnranked) return discard_charges();
+      reserve = &bucket.reserves[static_cast<size_t>(std::min(priority.rank, Rank::kOverAllowance)) - 1];
+      if (read_debt(*reserve, cost_max * kReserveDivisor) >
+              compute_tolerance(token_cost * kReserveDivisor, get_reserve_level(priority, debt, token_cost)) ||
+          debt > compute_tolerance(token_cost, kReserveLevel)) {
+        return discard_charges();
+      }
+    }
+    SEAWALL_ASSERT(charge_count_ < charges_.size());
+    charges_[charge_count_++] = {&bucket.total, reserve,
+                                 token_count == 1 ? token_cost : compute_cost(rate, filters_in_use_, token_count)};
+    return true;
+  }
+
+  /// Counts the last pending charge, which is for `bucket`, towards `shared` too, a total of several buckets that
+  /// refuses nothing itself. While that total is exceeded, the charge costs `bucket` `cost_factor` times as much. That
+  /// lowers the bucket's rate and keeps the order of its ranks.
+  void share_last_charge(RankedBucket& bucket, TokenBucket& shared, uint32_t cost_factor) {
+    Charge& last = charges_[charge_count_ - 1];
+    const BucketTime debt = read_debt(shared, last.cost);
+    // Above the burst of one bucket, so that a bucket without competitors keeps its rate.
+    const BucketTime tolerance = std::max(kBucketSecond, compute_tolerance(last.cost, kReserveLevel) + last.cost);
+    if (debt <= tolerance + std::max(kBucketSecond, DebtDiscount::kFactorMax * last.cost)) {
+      SEAWALL_ASSERT(charge_count_ < charges_.size());
+      charges_[charge_count_++] = {&shared, nullptr, last.cost};
+    }
+    if (debt <= tolerance || cost_factor == 1) return;
+    last.discount = &bucket.discount;
+    last.cost_factor = cost_factor;
+  }
+
+  void commit_charges() {
+    for (const Charge& charge : std::span(charges_.data(), charge_count_)) {
+      const BucketTime cost = charge.cost * charge.cost_factor;
+      take_tokens(*charge.total, cost);
+      if (charge.reserve != nullptr) charge.reserve->take(now_, cost * kReserveDivisor);
+      // A leased token is far below the step between two ranks.
+      if (charge.discount != nullptr && !is_leased(cost))
+        charge.discount->add_token(now_, charge.cost, charge.cost_factor);
+    }
+    charge_count_ = 0;
+  }
+
+  /// Takes a token of a rule's `rate`, which has no ranks and which `sharer_count` filters divide.
+  bool try_take(TokenBucket& bucket, uint32_t rate, uint32_t sharer_count) {
+    if (rate == 0) return false;
+    const BucketTime cost = compute_cost(rate, sharer_count);
+    if (read_debt(bucket, cost) > kBucketSecond / 2) return false;
+    take_tokens(bucket, cost);
+    return true;
+  }
+
+ private:
+  static constexpr BucketTime kBaseTolerance = kBucketSecond * 3 / 10;
+  static constexpr BucketTime kLevelStepMin = kBucketSecond / 40;
+  static constexpr int kLevelsPerRank = kWeightMax + 1;
+  static constexpr int kReserveLevel = 5 * kLevelsPerRank + 1;
+  static constexpr BucketTime kReserveDivisor = 16;
+  static constexpr BucketTime kLeaseDuration = kBucketSecond / 1000;
+  static constexpr BucketTime kLeasedTokenCountMax = 64;
+
+  struct Charge {
+    TokenBucket* total;
+    TokenBucket* reserve;  ///< Null if the rank's reserve is not needed.
+    BucketTime cost;
+    DebtDiscount* discount = nullptr;  ///< Null if `cost_factor` is 1.
+    uint32_t cost_factor = 1;
+  };
+
+  struct Lease {
+    TokenBucket* bucket = nullptr;
+    BucketTime credit = 0;
+  };
+
+  static int get_level(Priority priority) {
+    if (priority.is_promoted) {
+      // Where weights occupy the levels between the two ranks, a retry of any weight must still go first.
+      priority =
+          priority.has_weighted_competitors ? Priority{Rank::kFirstAttempt, 0} : Priority{Rank::kRetry, kWeightMax - 1};
+    }
+    return std::max(kReserveLevel - 1 - static_cast<int>(priority.rank) * kLevelsPerRank - priority.weight, 0);
+  }
+
+  /// Rank::kOverAllowance shares its reserve with Rank::kInvalid, and leads it by a token of equal weight.
+  /// The lead needs a `total_debt` at which its token leaves another for Rank::kVerified, which has no reserve.
+  static int get_reserve_level(Priority priority, BucketTime total_debt, BucketTime token_cost) {
+    // At kWeightMax the invalid packet moves down instead, so that those of lower weights still precede both.
+    if (priority.rank == Rank::kInvalid && priority.weight == kWeightMax) return -kWeightMax;
+    const bool has_lead = priority.rank == Rank::kOverAllowance && priority.weight != kWeightMax &&
+                          total_debt <= compute_tolerance(token_cost, get_level({Rank::kKnownAddress, 0}));
+    return kWeightMax - priority.weight + (has_lead ? kWeightMax : 0);
+  }
+
+  /// Even at a low rate, the lowest weight leads the highest by a whole token.
+  static BucketTime compute_tolerance(BucketTime token_cost, int level) {
+    return std::max<BucketTime>(kBaseTolerance + level * std::max(kLevelStepMin, token_cost / kWeightMax + 1), 0);
+  }
+
+  static bool is_leased(BucketTime cost) { return cost <= kLeaseDuration / 8; }
+
+  bool discard_charges() {
+    charge_count_ = 0;
+    return false;
+  }
+
+  BucketTime read_debt(auto& bucket, BucketTime cost_max) const {
+    const BucketTime debt = bucket.get_debt(now_);
+    if (debt <= 3 * kBucketSecond + 2 * DebtDiscount::kFactorMax * cost_max) [[likely]] {
+      return debt;
+    }
+    // Only a lower rate can have left such a debt. It must not outlast the rule set that raised the rate.
+    bucket.reset();
+    return 0;
+  }
+
+  /// From a fast bucket that it uses repeatedly, the worker leases up to a millisecond of tokens at once, so that
+  /// admitted packets do not make the workers contend for the bucket's cache line.
+  void take_tokens(TokenBucket& bucket, BucketTime cost) {
+    if (!is_leased(cost)) return bucket.take(now_, cost);
+    Lease& lease = leases_[reinterpret_cast<uintptr_t>(&bucket) / sizeof(bucket) % leases_.size()];
+    if (lease.bucket != &bucket) {
+      if (lease.credit != 0) lease.bucket->refund(lease.credit);
+      lease = {&bucket, 0};
+      return bucket.take(now_, cost);
+    }
+    if (lease.credit < cost) {
+      const BucketTime credit = std::min(kLeaseDuration, kLeasedTokenCountMax * cost);
+      bucket.take(now_, credit);
+      lease.credit += credit;
+    }
+    lease.credit -= cost;
+  }
+
+  BucketTime now_ = 0;
+  uint32_t filters_in_use_ = 1;
+  size_t charge_count_ = 0;
+  /// A new flow needs the most: three of its service, two of its server and three of the site.
+  std::array<Charge, 8> charges_{};
+  std::array<Lease, 127> leases_{};
+};
+
+}  // namespace seawall::filter

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <optional>
+
+#include "filter/admission/flow_cache.h"
+
+namespace seawall::filter {
+
+/// Keeps a small value for a fixed time under an AddressIndex::hash_pair, in fixed memory that all threads share.
+///
+/// A new pair replaces the oldest of its line. Each slot is one self-contained word, so accesses are relaxed.
+class PairCache {
+ public:
+  static constexpr uint32_t kValueLimit = 4096;
+
+  PairCache(size_t line_count, FlowCache::Time lifetime) : lines_(line_count), lifetime_(lifetime) {}
+
+  void insert_pair(uint64_t pair_hash, FlowCache::Time now, uint32_t value) {
+    const uint64_t word = uint64_t{now + lifetime_} << 32 | get_fingerprint(pair_hash) * kValueLimit | value;
+    Line& line = lines_[reduce_to_range(pair_hash, lines_.size())];
+    auto& slot = *std::ranges::min_element(line, {}, [pair_hash](const std::atomic<uint64_t>& candidate) {
+      const uint64_t stored = candidate.load(std::memory_order_relaxed);
+      return std::pair(get_fingerprint(stored) != get_fingerprint(pair_hash), stored);
+    });
+    if (slot.load(std::memory_order_relaxed) == word) return;
+    slot.store(word, std::memory_order_relaxed);
+    if (last_expiry_.load(std::memory_order_relaxed) != now + lifetime_) {
+      last_expiry_.store(now + lifetime_, std::memory_order_relaxed);
+    }
+  }
+
+  /// A quick test: if it is true, find_value finds nothing.
+  bool is_empty(FlowCache::Time now) const { return last_expiry_.load(std::memory_order_relaxed) <= now; }
+
+  std::optional<uint32_t> find_value(uint64_t pair_hash, FlowCache::Time now) const {
+    for (const auto& slot : lines_[reduce_to_range(pair_hash, lines_.size())]) {
+      const uint64_t word = slot.load(std::memory_order_relaxed);
+      if (get_fingerprint(word) == get_fingerprint(pair_hash) && word >> 32 > now) return word % kValueLimit;
+    }
+    return std::nullopt;
+  }
+
+  void prefault_memory() const { lines_.prefault(); }
+
+ private:
+  /// From the high bits of a slot: expiry (32), fingerprint (20), value (12).
+  using Line = std::array<std::atomic<uint64_t>, 4>;
+
+  static uint64_t get_fingerprint(uint64_t word) { return static_cast<uint32_t>(word) / kValueLimit; }
+
+  HugeArray<Line> lines_;
+  FlowCache::Time lifetime_;
+  std::atomic<FlowCache::Time> last_expiry_ = 0;
+};
+
+}  // namespace seawall::filter

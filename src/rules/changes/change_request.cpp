@@ -1,0 +1,59 @@
+#include "rules/changes/change_request.h"
+
+#include <xxhash.h>
+
+#include <random>
+
+#include "rules/formats/field_codec.h"
+
+namespace seawall::rules {
+
+// The codec finds these by argument-dependent lookup, which an unnamed namespace would prevent.
+static bool is_known(ServerChoice value) { return value <= ServerChoice::kReplace; }
+static bool is_known(ChangeStatus value) { return value <= ChangeStatus::kCheckOutdated; }
+
+static void visit_fields(auto& codec, Is<Push> auto& push) {
+  codec(push.encoded_spec, push.server_choice, push.is_rollback, push.undone_policy_version, push.encoded_log,
+        push.has_unknown_origins, push.unrecorded_version);
+}
+static void visit_fields(auto& codec, Is<OmittedSettings> auto& omitted) {
+  codec(omitted.is_name_omitted, omitted.are_limits_omitted);
+}
+static void visit_fields(auto& codec, Is<ServerEdit> auto& edit) {
+  codec(edit.added_servers, edit.removed_servers, edit.replaces_existing, edit.removes_all_others,
+        edit.omitted_settings);
+}
+static void visit_fields(auto& codec, Is<Block> auto& block) {
+  codec(block.source, block.server, block.duration_seconds);
+}
+static void visit_fields(auto& codec, Is<Unblock> auto& unblock) { codec(unblock.source, unblock.server); }
+static void visit_fields(auto& codec, Is<SetMode> auto& setting) { codec(setting.server, setting.mode); }
+static void visit_fields(auto& /*codec*/, Is<RemoveExpiredRules> auto& /*operation*/) {}
+static void visit_fields(auto& codec, Is<SessionCheck> auto& check) {
+  codec(check.version, check.dependency_hash, check.hazards);
+}
+static void visit_fields(auto& codec, Is<ChangeRequest> auto& request) {
+  codec(request.id, request.known_version, request.author, request.expected_version, request.is_confirmed,
+        request.operation, request.has_format1_node, request.session_check);
+}
+static void visit_fields(auto& codec, Is<ChangeResult> auto& result) {
+  codec(result.status, result.error, result.version, result.server_count, result.is_repeated, result.notes,
+        result.hazards, result.restored_version);
+}
+
+uint64_t draw_request_id() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>(1, INT64_MAX)(device);
+}
+
+uint64_t derive_request_id(std::string_view key) { return XXH3_64bits(key.data(), key.size()) >> 1; }
+
+Bytes encode_request(const ChangeRequest& request) { return encode_fields(request); }
+
+ChangeRequest decode_request(ByteView encoded) { return decode_fields<ChangeRequest>(encoded); }
+
+Bytes encode_result(const ChangeResult& result) { return encode_fields(result); }
+
+ChangeResult decode_result(ByteView encoded) { return decode_fields<ChangeResult>(encoded); }
+
+}  // namespace seawall::rules

@@ -1,0 +1,122 @@
+#include "rules/changes/overrides.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "packet/wire.h"
+#include "rules/changes/server_edit.h"
+#include "rules/model/validation.h"
+
+namespace seawall::rules {
+namespace {
+
+constexpr uint8_t kAnyProtocol = 0;
+
+std::string make_block_name(const Prefix& source, const std::optional<OverrideTarget>& target, uint8_t protocol) {
+  const bool is_host = source.get_last_address() == source.address;
+  std::string name = std::string(kBlockNamePrefix) + (is_host ? to_string(source.address) : to_string(source));
+  std::ranges::replace(name, ':', '.');
+  std::ranges::replace(name, '/', '_');
+  // Two IPv6 addresses do not fit into a name.
+  if (target) name += fmt::format("-{:08x}", XXH32(target->description.data(), target->description.size(), protocol));
+  return name;
+}
+
+OverrideTarget make_server_target(const Server& server, bool is_shared) {
+  return {server.address, describe_server(server), is_shared ? std::optional(server.policy->services) : std::nullopt};
+}
+
+}  // namespace
+
+std::optional<OverrideTarget> find_override_target(const Spec& spec, std::string_view server) {
+  if (server.empty()) return std::nullopt;
+  if (const std::optional<Address> address = try_parse_address(server)) {
+    ItemValidator(spec).validate_server_address(*address);
+    return OverrideTarget{*address, to_string(*address)};
+  }
+  const std::span<const Server> named = find_identified_servers(spec, server);
+  if (named.empty())
+    throw Error("no listed server has the address or name {}; see `seawall rules show`", quote_value(server));
+  return make_server_target(named[0], find_servers(spec, named[0].address).size() > 1);
+}
+
+std::vector<Rule> make_block_rules(const Prefix& source, const std::optional<OverrideTarget>& target) {
+  const auto make_rule = [&](uint8_t protocol) {
+    Rule rule{.name = make_block_name(source, target, protocol), .action = Action::kBlock, .origin = {.is_edit = true}};
+    rule.match.source.prefixes = {source};
+    if (target) rule.match.destination.prefixes = {make_host_prefix(target->address)};
+    return rule;
+  };
+  if (!target || !target->services) return {make_rule(kAnyProtocol)};
+  std::vector<Rule> rules;
+  for (const uint8_t protocol : {kProtocolTcp, kProtocolUdp}) {
+    Rule rule = make_rule(protocol);
+    rule.match.protocols = {{protocol, protocol}};
+    for (const Service& service : *target->services) {
+      if (service.transport == static_cast<Transport>(protocol)) rule.match.destination_ports.push_back(service.ports);
+    }
+    normalize_match(rule.match);
+    if (!rule.match.destination_ports.empty()) rules.push_back(std::move(rule));
+  }
+  return rules;
+}
+
+std::vector<Rule> retarget_block(const Rule& rule, std::span<const Server> previous_servers,
+                                 std::span<const Server> servers) {
+  if (rule.match.source.prefixes.empty()) return {};
+  const Prefix& source = rule.match.source.prefixes[0];
+  const auto is_blocked = [&](const Server& server) {
+    return !server.name.empty() && is_timed_block_of(rule, source, make_server_target(server, /*is_shared=*/true));
+  };
+  auto blocked = std::ranges::find_if(previous_servers, is_blocked);
+  if (blocked == previous_servers.end()) {
+    blocked = std::ranges::find_if(servers, is_blocked);  // It was removed, and is listed again.
+    if (blocked == servers.end()) return {};
+  }
+  const Server* successor = find_successor(*blocked, previous_servers, servers);
+  if (successor == nullptr) return {};
+  std::vector<Rule> rules = make_block_rules(source, make_server_target(*successor, servers.size() > 1));
+  for (Rule& added : rules) added.expiry_time = rule.expiry_time;
+  return rules;
+}
+
+bool is_timed_block_of(const Rule& rule, const Prefix& source, const std::optional<OverrideTarget>& target) {
+  const auto has_name = [&](uint8_t protocol) { return rule.name == make_block_name(source, target, protocol); };
+  if (!is_timed_block(rule) || rule.match.source != AddressMatch{{source}}) return false;
+  if (!target) return true;
+  if (!target->services) return rule.match.destination == AddressMatch{{make_host_prefix(target->address)}};
+  return std::ranges::any_of(std::array{kAnyProtocol, kProtocolTcp, kProtocolUdp}, has_name);
+}
+
+std::optional<Mode> find_mode(const Spec& spec, const Address& address) {
+  const auto entry = std::ranges::lower_bound(spec.modes, address, {}, &ServerMode::address);
+  if (entry != spec.modes.end() && entry->address == address) return entry->mode;
+  return find_prefix_mode(spec, make_host_prefix(address));
+}
+
+std::optional<std::string> find_unenforced_note(const Spec& spec, const std::optional<OverrideTarget>& target) {
+  const auto format_note = [](const std::string& destination, Mode mode) {
+    return fmt::format("The block drops nothing at {}, whose mode is {}", destination, format_enum(mode, kModeNames));
+  };
+  if (target) {
+    const Mode mode = find_mode(spec, target->address).value_or(Mode::kEnforce);
+    return mode == Mode::kEnforce ? std::nullopt : std::optional(format_note(target->description, mode));
+  }
+  for (const ProtectedPrefix& entry : spec.protected_prefixes) {
+    if (entry.mode == Mode::kEnforce) continue;
+    const auto enforced_count = std::ranges::count_if(spec.modes, [&](const ServerMode& server) {
+      return server.mode == Mode::kEnforce && entry.prefix.contains(server.address);
+    });
+    if (enforced_count != 0 && entry.prefix == make_host_prefix(entry.prefix.address)) continue;
+    return format_note(to_string(entry.prefix), entry.mode) +
+           (enforced_count == 0 ? "" : ", except at the servers whose own mode is enforce");
+  }
+  for (const ServerMode& entry : spec.modes) {
+    if (entry.mode != Mode::kEnforce) return format_note(to_string(entry.address), entry.mode);
+  }
+  return std::nullopt;
+}
+
+}  // namespace seawall::rules

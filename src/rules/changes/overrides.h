@@ -1,0 +1,46 @@
+/// Timed blocks and modes of single servers, which commands set without a rule file.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "rules/model/spec.h"
+
+namespace seawall::rules {
+
+/// The name of a timed block continues with its source address.
+inline constexpr std::string_view kBlockNamePrefix = "timed-block-";
+
+struct OverrideTarget {
+  Address address;
+  std::string description;
+  std::optional<std::vector<Service>> services;  ///< Set if the target is one of several servers at the address.
+};
+
+/// `server` is a protected address or the name of a listed server; otherwise throws an Error. Empty gives no value.
+std::optional<OverrideTarget> find_override_target(const Spec& spec, std::string_view server);
+
+/// Returns the rules of one block, without an expiry time: one per protocol for a server at a shared address, where
+/// another server may have the same port in the other protocol, and else a single one.
+std::vector<Rule> make_block_rules(const Prefix& source, const std::optional<OverrideTarget>& target);
+
+/// If `rule` is part of a block for a named one of `previous_servers`, returns all rules of that block for the server
+/// of `servers` that has its name or has replaced it. Otherwise returns none. Both lists are of the rule's destination.
+std::vector<Rule> retarget_block(const Rule& rule, std::span<const Server> previous_servers,
+                                 std::span<const Server> servers);
+
+/// Returns whether `rule` is a timed block of `source` at `target`, whatever its services were. Without a `target`, at
+/// any.
+bool is_timed_block_of(const Rule& rule, const Prefix& source, const std::optional<OverrideTarget>& target);
+
+inline bool is_timed_block(const Rule& rule) { return rule.action == Action::kBlock && rule.expiry_time; }
+
+/// Returns the mode that applies to `address`, unless it is outside every protected prefix.
+std::optional<Mode> find_mode(const Spec& spec, const Address& address);
+
+/// Returns a warning if a block at `target`, or else at every server, has no effect somewhere because of a mode.
+std::optional<std::string> find_unenforced_note(const Spec& spec, const std::optional<OverrideTarget>& target);
+
+}  // namespace seawall::rules

@@ -1,0 +1,609 @@
+#include "rules/changes/rule_editor.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "rules/changes/diff.h"
+#include "rules/changes/hazards.h"
+#include "rules/changes/impact.h"
+#include "rules/changes/overrides.h"
+#include "rules/changes/push_merge.h"
+#include "rules/formats/codec.h"
+#include "rules/formats/syntax.h"
+#include "rules/lookup/compile_matcher.h"
+#include "rules/model/validation.h"
+
+namespace seawall::rules {
+namespace {
+
+/// The request is valid, but not for the current version or not without confirmation.
+class Refusal : public Error {
+ public:
+  using Error::Error;
+};
+
+class OutdatedCheck : public Error {
+ public:
+  using Error::Error;
+};
+
+constexpr std::string_view kRollbackSummaryPrefix = "rollback to ";
+constexpr std::string_view kMultiServerSummaryPrefix = "servers: ";
+
+uint64_t hash_servers(std::span<const Server> servers) {
+  uint64_t hash = 0;
+  for (const Server& server : servers) hash += hash_item(server);
+  return hash;
+}
+
+/// Returns the sorted names of the limit sets or profiles whose change may restrict sessions.
+std::vector<std::string> list_restricted_names(const auto& old_items, const auto& new_items) {
+  std::vector<std::string> names;
+  for (const auto& [name, old_item] : old_items) {
+    const auto new_item = new_items.find(name);
+    if (new_item != new_items.end() && may_restrict_sessions(old_item, new_item->second)) names.push_back(name);
+  }
+  return names;
+}
+
+/// Returns the prefixes in which the listed servers determine how a push of `merged` affects sessions.
+std::vector<Prefix> list_push_dependencies(const Spec& current, const Spec& merged) {
+  const auto limits_names = list_restricted_names(current.limits, merged.limits);
+  const auto profile_names = list_restricted_names(current.profiles, merged.profiles);
+  const auto is_restricted = [&](const Policy& policy) {
+    return std::ranges::binary_search(limits_names, policy.limits_name) ||
+           std::ranges::any_of(policy.services, [&](const Service& service) {
+             return std::ranges::binary_search(profile_names, service.profile_name);
+           });
+  };
+  std::vector<Prefix> prefixes;
+  for (const Server& server : current.servers) {
+    if (is_restricted(server.policy)) prefixes.push_back(make_host_prefix(server.address));
+  }
+  const auto add_differences = [&](const Spec& spec, const Spec& other) {
+    for (const ProtectedPrefix& entry : spec.protected_prefixes) {
+      const auto match = std::ranges::lower_bound(other.protected_prefixes, entry.prefix, {}, &ProtectedPrefix::prefix);
+      if (match == other.protected_prefixes.end() || *match != entry || is_restricted(entry.policy))
+        prefixes.push_back(entry.prefix);
+    }
+    for (const ServerMode& mode : spec.modes) {
+      const auto match = std::ranges::lower_bound(other.modes, mode.address, {}, &ServerMode::address);
+      if (match == other.modes.end() || *match != mode) prefixes.push_back(make_host_prefix(mode.address));
+    }
+    for (const Server& server : list_missing_servers(spec.servers, other))
+      prefixes.push_back(make_host_prefix(server.address));
+  };
+  add_differences(current, merged);
+  add_differences(merged, current);
+  return prefixes;
+}
+
+/// Returns the hash of the servers of `current` that determine how a push of `merged` affects sessions.
+uint64_t hash_push_dependencies(const Spec& current, const Spec& merged) {
+  const auto is_changed_list = [&](const std::string& name) {
+    return !merged.lists.contains(name) || merged.lists.at(name) != current.lists.at(name);
+  };
+  std::vector<Prefix> prefixes = list_push_dependencies(current, merged);
+  for (const Rule& rule : current.rules) {
+    // An allow rule overrides the closed ports of the servers at its destination.
+    if (rule.action != Action::kAllow) continue;
+    const AddressMatch& destination = rule.match.destination;
+    if (std::ranges::find(merged.rules, rule) != merged.rules.end() &&
+        std::ranges::none_of(rule.match.source.list_names, is_changed_list) &&
+        std::ranges::none_of(destination.list_names, is_changed_list)) {
+      continue;
+    }
+    if (destination.prefixes.empty() || !destination.list_names.empty()) return hash_servers(current.servers);
+    std::ranges::copy(destination.prefixes, std::back_inserter(prefixes));
+  }
+  sort_unique(prefixes);
+  uint64_t hash = 0;
+  for (const Prefix& prefix : prefixes) {
+    const auto first = std::ranges::lower_bound(current.servers, prefix.address, {}, &Server::address);
+    for (const Server& server : std::span(first, current.servers.end())) {
+      if (prefix.contains(server.address)) {
+        hash += hash_item(server);
+      } else if (prefix.address.is_ipv4() || !server.address.is_ipv4()) {  // IPv4 sorts between IPv6 addresses.
+        break;
+      }
+    }
+  }
+  return hash;
+}
+
+std::optional<uint64_t> find_restored_version(std::string_view summary) {
+  if (!summary.starts_with(kRollbackSummaryPrefix)) return std::nullopt;
+  uint64_t version = 0;
+  std::from_chars(summary.begin() + kRollbackSummaryPrefix.size(), summary.end(), version);
+  return version;
+}
+
+bool has_expired(const Rule& rule, int64_t now) { return rule.expiry_time && *rule.expiry_time <= now; }
+
+/// Returns whether `merged` lacks an item that an edit set in `current`.
+bool has_overwritten_edit(const Spec& current, const Spec& merged) {
+  const auto is_overwritten = [](const auto& item, const auto& candidates) {
+    return item.origin.is_edit && std::ranges::find(candidates, item) == candidates.end();
+  };
+  return std::ranges::any_of(
+             current.servers,
+             [&](const Server& server) { return is_overwritten(server, find_servers(merged, server.address)); }) ||
+         std::ranges::any_of(current.rules, [&](const Rule& rule) { return is_overwritten(rule, merged.rules); }) ||
+         std::ranges::any_of(current.modes, [&](const ServerMode& mode) { return is_overwritten(mode, merged.modes); });
+}
+
+/// Records that an edit replaced or removed `item`. Its identity stops a rollback from restoring an older state of it.
+void record_replaced_item(const auto& item, bool is_removed, ChangeLog& log) {
+  log.add_replaced_item(hash_item(item), item.origin);
+  if (is_removed || !item.origin.is_edit) log.add_replaced_item(hash_identity(item), item.origin);
+}
+
+/// Records what an edit did to `server`, at whose address it leaves `successors`.
+void record_replaced_server(const Server& server, std::span<const Server> successors, ChangeLog& log) {
+  const auto successor = std::ranges::find(successors, server.name, &Server::name);
+  if (successor != successors.end() && *successor == server) return;  // Only its origin changes.
+  record_replaced_item(server, /*is_removed=*/successor == successors.end(), log);
+}
+
+void record_planned_renames(const Spec& current, const ServerEditPlan& plan, ChangeLog& log) {
+  std::vector<Server> previous_servers;
+  std::vector<Server> planned_servers;
+  for (const auto& [address, servers] : plan.servers_by_address) {
+    std::ranges::copy(find_servers(current, address), std::back_inserter(previous_servers));
+    std::ranges::copy(servers, std::back_inserter(planned_servers));
+  }
+  log.record_renames(previous_servers, planned_servers);
+}
+
+/// Returns both hashes of each item of `current` that `merged` lacks.
+std::vector<uint64_t> hash_displaced_items(const Spec& current, const Spec& merged) {
+  std::vector<uint64_t> hashes;
+  const auto add_item = [&](const auto& item) { hashes.insert(hashes.end(), {hash_item(item), hash_identity(item)}); };
+  const auto add_missing_items = [&](const auto& items, const auto& candidates) {
+    for (const auto& item : items) {
+      if (std::ranges::find(candidates, item) == candidates.end()) add_item(item);
+    }
+  };
+  for (const Server& server : list_missing_servers(current.servers, merged)) add_item(server);
+  add_missing_items(current.rules, merged.rules);
+  add_missing_items(current.modes, merged.modes);
+  return hashes;
+}
+
+/// Returns the identities of those of `servers` that `spec` lists in no form.
+std::vector<uint64_t> hash_absent_identities(std::span<const Server> servers, const Spec& spec) {
+  std::vector<uint64_t> identities;
+  for (const Server& server : servers) {
+    if (std::ranges::count(find_servers(spec, server.address), server.name, &Server::name) == 0)
+      identities.push_back(hash_identity(server));
+  }
+  return identities;
+}
+
+/// Returns whether `merged` adds an item to `current` that an edit had replaced or removed.
+bool has_restored_item(const Spec& current, const Spec& merged, const ChangeLog& log) {
+  const std::vector<uint64_t> recorded = log.expand_identities(log.list_replaced_items());
+  // NOLINTNEXTLINE(readability-suspicious-call-argument): the reverse change displaces the added items
+  return std::ranges::any_of(hash_displaced_items(merged, current),
+                             [&](uint64_t hash) { return std::ranges::binary_search(recorded, hash); });
+}
+
+/// Adds the shipped profiles of `current` to `merged`. An edit leaves one behind when it removes its last server.
+void keep_shipped_profiles(const Spec& current, Spec& merged) {
+  for (const auto& entry : current.profiles) {
+    if (std::ranges::count(get_shipped_profiles(), entry.second) != 0) merged.profiles.insert(entry);
+  }
+}
+
+/// Returns `rules` with the timed blocks of edits last, sorted by name. No file determines their indexes.
+std::vector<Rule> sort_edited_blocks(std::vector<Rule> rules) {
+  const auto is_from_file = [](const Rule& rule) { return !rule.origin.is_edit || !is_timed_block(rule); };
+  std::ranges::sort(std::ranges::stable_partition(rules, is_from_file), {}, &Rule::name);
+  return rules;
+}
+
+/// Joins the first few of `phrases`, which stand for `total_count`.
+std::string summarize_phrases(std::span<const std::string> phrases, size_t total_count) {
+  const auto listed = phrases.first(std::min<size_t>(phrases.size(), 3));
+  const size_t omitted_count = total_count - listed.size();
+  return fmt::format("{}{}", fmt::join(listed, ", "),
+                     omitted_count > 0 ? fmt::format(" and {} more", omitted_count) : "");
+}
+
+std::string summarize_changes(const std::vector<Change>& changes) {
+  std::vector<std::string> phrases;
+  for (const Change& change : std::span(changes).first(std::min<size_t>(changes.size(), 3))) {
+    phrases.push_back(describe_change(change));
+  }
+  return changes.empty() ? "no change" : summarize_phrases(phrases, changes.size());
+}
+
+/// With `is_checked`, the summary starts with kMultiServerSummaryPrefix even if only one server changes.
+std::string summarize_plan(const ServerEditPlan& plan, bool is_checked) {
+  if (plan.added_count + plan.changed_count + plan.removed_count > 1) {
+    return fmt::format("{}{} added, {} changed, {} removed", kMultiServerSummaryPrefix, plan.added_count,
+                       plan.changed_count, plan.removed_count);
+  }
+  const char* verb = plan.added_count != 0 ? "added" : (plan.changed_count != 0 ? "changed" : "removed");
+  return fmt::format("{}{} server {}", is_checked ? kMultiServerSummaryPrefix : "", verb,
+                     to_string(plan.servers_by_address.begin()->first));
+}
+
+}  // namespace
+
+RuleEditor::RuleEditor(Spec spec, ByteView encoded_log)
+    : spec_(std::move(spec)), log_(decode_change_log(encoded_log, spec_)) {}
+
+ChangeResult RuleEditor::apply_request(const ChangeRequest& request, int64_t now) {
+  if (!request.has_format1_node || find_format2_feature(spec_)) return apply_in_any_format(request, now);
+  RuleEditor edited = *this;
+  ChangeResult result = edited.apply_in_any_format(request, now);
+  try {
+    require_format(edited.spec_, 1);
+  } catch (const Error& error) {
+    return {ChangeStatus::kInvalid, error.what()};
+  }
+  *this = std::move(edited);
+  return result;
+}
+
+ChangeResult RuleEditor::apply_in_any_format(const ChangeRequest& request, int64_t now) {
+  if (const auto record = std::ranges::find(log_.records, request.id, &ChangeRecord::request_id);
+      record != log_.records.end()) {
+    return {.status = ChangeStatus::kApplied,
+            .version = record->version,
+            .server_count = spec_.servers.size(),
+            .is_repeated = true,
+            .restored_version = find_restored_version(record->summary)};
+  }
+  if (request.known_version < log_.complete_after_version) {
+    return {ChangeStatus::kUnknown,
+            "the request is older than the record of changes, and may have taken effect; check `seawall rules "
+            "history`, and repeat it at a node that is ready"};
+  }
+  const ServersByAddress blocked_servers = list_blocked_servers();
+  Attempt attempt{request, {.version = spec_.version + 1, .request_id = request.id, .time = now}};
+  try {
+    attempt.record.author = parse_free_text(request.author);
+    if (request.expected_version.value_or(spec_.version) != spec_.version) {
+      throw Refusal("version {} was expected, but version {} is the newest; see `seawall rules history`",
+                    request.expected_version.value_or(0), spec_.version);
+    }
+    if (request.session_check && !request.session_check->hazards.empty()) {
+      throw Refusal("{}", describe_hazards(request.session_check->hazards));
+    }
+    if (spec_.version >= kVersionMax) throw Error("version {} is the highest possible", spec_.version);
+    std::visit([&](const auto& operation) { this->apply_operation(operation, attempt); }, request.operation);
+  } catch (const OutdatedCheck& error) {
+    return {ChangeStatus::kCheckOutdated, error.what()};
+  } catch (const Refusal& refusal) {
+    return {ChangeStatus::kRefused, refusal.what()};
+  } catch (const Error& error) {
+    return {ChangeStatus::kInvalid, error.what()};
+  }
+  if (!attempt.record.summary.empty()) {
+    attempt.result.status = ChangeStatus::kApplied;
+    spec_.version = attempt.record.version;
+    log_.add_record(std::move(attempt.record));
+    retarget_timed_blocks(blocked_servers, attempt.result.notes);
+  }
+  attempt.result.version = spec_.version;
+  attempt.result.server_count = spec_.servers.size();
+  return std::move(attempt.result);
+}
+
+void RuleEditor::Attempt::require_confirmation() const {
+  if (!request.is_confirmed && !result.hazards.empty()) throw Refusal("{}", describe_hazards(result.hazards));
+}
+
+void RuleEditor::require_current_check(Attempt& attempt, uint64_t dependency_hash) const {
+  dependency_hash >>= 1;  // The codec accepts numbers below 2^63.
+  attempt.result.dependency_hash = dependency_hash;
+  const std::optional<SessionCheck>& check = attempt.request.session_check;
+  if (!check || check->version == spec_.version) return;
+  // The sessions of an edit of one server are not counted, so a stream of such edits outdates no check.
+  const auto is_later_multi_server_edit = [version = check->version](const ChangeRecord& record) {
+    return record.version > version && record.summary.starts_with(kMultiServerSummaryPrefix);
+  };
+  if (!check->dependency_hash || log_.policy_version > check->version ||
+      (check->dependency_hash != dependency_hash && (log_.complete_after_version > check->version ||
+                                                     std::ranges::any_of(log_.records, is_later_multi_server_edit)))) {
+    throw OutdatedCheck("the sessions were checked against version {}, but version {} is the newest", check->version,
+                        spec_.version);
+  }
+}
+
+void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
+  if (push.undone_policy_version.value_or(log_.policy_version) != log_.policy_version) {
+    throw Refusal("version {} changed the policy during the rollback; see `seawall rules history`",
+                  log_.policy_version);
+  }
+  Spec file = decode(push.encoded_spec);
+  const ChangeLog restored_log = push.is_rollback ? decode_change_log(push.encoded_log, file) : ChangeLog{};
+  const uint64_t file_version = std::exchange(file.version, spec_.version);
+  require_spare_versions(file_version, spec_.version);
+  for (const Rule& rule : file.rules) {
+    if (has_expired(rule, attempt.record.time)) attempt.result.notes.push_back("Rule already expired: " + rule.name);
+  }
+  std::erase_if(file.rules, [&](const Rule& rule) { return has_expired(rule, attempt.record.time); });
+  const std::vector<Server> unlisted_servers = list_missing_servers(file.servers, spec_);
+  Spec merged = merge_push(spec_, log_, std::move(file), push, attempt.result.notes);
+  const bool is_stale = !push.is_rollback && file_version <= log_.policy_version;
+  if (is_stale) keep_shipped_profiles(spec_, merged);
+  if (is_stale && sort_edited_blocks(merged.rules) == sort_edited_blocks(spec_.rules)) merged.rules = spec_.rules;
+  if (is_stale && file_version == log_.file_version && merged == spec_) {
+    const auto is_edited = [](const Server& server) { return server.origin.is_edit; };
+    if (std::ranges::equal(merged.servers, spec_.servers, {}, is_edited, is_edited)) return;
+  } else if (is_stale) {
+    const std::string cause = file_version == log_.policy_version
+                                  ? "that number is already in use for other content"
+                                  : fmt::format("version {} has changed the policy since", log_.policy_version);
+    throw Refusal(
+        "version {} is refused, because {}. Check with `seawall rules diff` that the file undoes nobody's change, then "
+        "set version = {}",
+        file_version, cause, spec_.version + 1);
+  }
+  if (merged.rules != spec_.rules || merged.lists != spec_.lists) {
+    for (const bool is_for_blocks : {false, true}) compile_matcher(merged, is_for_blocks);  // Only for its errors.
+  }
+  attempt.result.hazards = find_hazards(spec_, merged);
+  if (may_undo_unrecorded_edits(log_, push)) {
+    add_unrecorded_edit_hazard("overwrite", list_missing_servers(spec_.servers, merged), attempt.result.hazards);
+  }
+  attempt.require_confirmation();
+  require_current_check(attempt, hash_push_dependencies(spec_, merged));
+
+  const bool undoes_edit = has_overwritten_edit(spec_, merged) || has_restored_item(spec_, merged, log_);
+  // The edits that the restored version had recorded are in effect again.
+  const std::vector<uint64_t> restored_hashes = log_.expand_identities(restored_log.list_replaced_items());
+  std::vector<uint64_t> displaced_hashes = hash_displaced_items(spec_, merged);
+  if (push.is_rollback) log_.record_restored_edits(displaced_hashes, file_version, restored_log);
+  std::erase_if(displaced_hashes, [&](uint64_t hash) { return std::ranges::binary_search(restored_hashes, hash); });
+  log_.remove_replaced_items(std::move(displaced_hashes));
+  if (push.is_rollback && push.server_choice != ServerChoice::kKeep)
+    log_.restore_replaced_items(file_version, restored_log);
+  log_.record_renames(spec_.servers, merged.servers);
+  if (push.server_choice == ServerChoice::kKeep && may_lack_unrecorded_edits(log_, push)) {
+    // No later push may take these for new entries, because they may be the states that unrecorded edits replaced.
+    for (const Server& server : unlisted_servers) log_.add_replaced_item(hash_item(server), {});
+    for (const uint64_t hash : hash_absent_identities(unlisted_servers, merged)) log_.add_replaced_item(hash, {});
+  } else if (push.server_choice == ServerChoice::kMerge && !push.is_rollback) {
+    // A repetition must ignore the same servers, even if this push has changed the one that replaced them.
+    log_.ensure_removals_recorded(hash_absent_identities(unlisted_servers, merged));
+  }
+  update_unknown_origins(push, restored_log, log_);
+  ChangeRecord& record = attempt.record;
+  const std::vector<Change> changes = diff_specs(spec_, merged);
+  record.version = std::max(record.version, file_version);
+  record.summary = (push.is_rollback ? fmt::format("{}{}: ", kRollbackSummaryPrefix, file_version) : "push: ") +
+                   summarize_changes(changes);
+  const auto replaced_count = std::ranges::count_if(
+      changes, [](const Change& change) { return change.kind == "server" && change.type != ChangeType::kAdded; });
+  if (is_large_share(replaced_count, spec_.servers.size()) || undoes_edit) {
+    log_.bulk_version = record.version;
+  }
+  log_.start_policy(record.version);
+  log_.file_version = push.is_rollback ? record.version : file_version;
+  spec_ = std::move(merged);
+}
+
+void RuleEditor::apply_operation(const ServerEdit& edit, Attempt& attempt) {
+  ServerEditPlan plan = plan_server_edit(spec_, edit);
+  if (plan.servers_by_address.empty()) return;
+  if (auto hazard = find_removal_hazard(plan.removed_count, spec_.servers.size())) attempt.result.hazards = {*hazard};
+  attempt.require_confirmation();
+  uint64_t dependency_hash = 0;
+  for (const auto& [address, servers] : plan.servers_by_address)
+    dependency_hash += hash_servers(find_servers(spec_, address));
+  require_current_check(attempt, dependency_hash);
+
+  const auto newly_shared_count = std::ranges::count_if(plan.servers_by_address, [&](const auto& entry) {
+    return entry.second.size() > 1 && find_servers(spec_, entry.first).size() == 1;
+  });
+  if (edit.replaces_existing && newly_shared_count > 0) {
+    attempt.result.notes.push_back(
+        fmt::format("Addresses that are now shared, because the names and ports differ: {}", newly_shared_count));
+  }
+  attempt.record.kind = ChangeKind::kServers;
+  attempt.record.summary = summarize_plan(plan, needs_session_check(attempt.request.operation, spec_));
+  if (is_large_share(plan.replaced_servers.size(), spec_.servers.size())) log_.bulk_version = attempt.record.version;
+  for (const Server& server : plan.replaced_servers) {
+    record_replaced_server(server, plan.servers_by_address.at(server.address), log_);
+  }
+  record_planned_renames(spec_, plan, log_);
+  apply_server_plan(spec_, std::move(plan));
+}
+
+void RuleEditor::apply_operation(const Block& block, Attempt& attempt) {
+  if (block.duration_seconds == 0 || block.duration_seconds > kBlockSecondsMax) {
+    throw Error("a block lasts from 1 s to 366 days; put a permanent one into the rule file");
+  }
+  const std::optional<OverrideTarget> target = find_override_target(spec_, block.server);
+  const int64_t expiry_time = attempt.record.time + block.duration_seconds + 1;  // `time` is rounded down.
+  std::vector<Rule> rules = make_block_rules(block.source, target);
+  for (Rule& rule : rules) {
+    rule.expiry_time = expiry_time;
+    ItemValidator(spec_).validate_rule(rule);
+    if (auto hazard = find_rule_hazard(spec_, rule)) attempt.result.hazards.push_back(*hazard);
+  }
+  attempt.require_confirmation();
+  require_current_check(attempt, target ? hash_servers(find_servers(spec_, target->address)) : 0);
+  put_timed_blocks(rules);
+  // The name and the address of an unshared server give the same block under two rule names.
+  remove_rules([&](const Rule& rule) {
+    return is_timed_block(rule) && rule.origin.is_edit && rule.name != rules[0].name && rule.match == rules[0].match;
+  });
+  attempt.record.kind = ChangeKind::kOverride;
+  attempt.record.summary = fmt::format("blocked {} at {} until {}", to_string(block.source),
+                                       target ? target->description : "every server", format_utc_time(expiry_time));
+  if (auto note = find_unenforced_note(spec_, target)) attempt.result.notes.push_back(std::move(*note));
+}
+
+void RuleEditor::put_timed_blocks(std::span<const Rule> blocks) {
+  const size_t old_count = spec_.rules.size();
+  try {
+    for (const Rule& block : blocks) {
+      const auto existing = std::ranges::find(spec_.rules, block.name, &Rule::name);
+      if (existing == spec_.rules.end()) {
+        spec_.rules.push_back(block);
+      } else if (!is_timed_block(*existing) || existing->match.source != block.match.source ||
+                 existing->match.destination != block.match.destination) {
+        throw Error("the rule {} is permanent or has other conditions; remove it first", block.name);
+      }
+    }
+    if (spec_.rules.size() > kRuleCountMax)
+      throw Error("the rule set has {} rules, and the limit is {}; put many sources into a list", old_count,
+                  kRuleCountMax);
+    if (spec_.rules.size() > old_count) compile_matcher(spec_, /*is_for_blocks=*/true);
+  } catch (const Error&) {
+    spec_.rules.resize(old_count);
+    throw;
+  }
+  for (Rule& existing : std::span(spec_.rules).first(old_count)) {
+    const auto block = std::ranges::find(blocks, existing.name, &Rule::name);
+    if (block == blocks.end()) continue;
+    log_.add_replaced_item(hash_item(existing), existing.origin);
+    existing = *block;
+  }
+}
+
+RuleEditor::ServersByAddress RuleEditor::list_blocked_servers() const {
+  ServersByAddress servers_by_address;
+  for (const Rule& rule : spec_.rules) {
+    if (!is_timed_block(rule) || rule.match.destination.prefixes.empty()) continue;
+    const Address& address = rule.match.destination.prefixes[0].address;
+    const std::span<const Server> servers = find_servers(spec_, address);
+    servers_by_address.try_emplace(address, servers.begin(), servers.end());
+  }
+  return servers_by_address;
+}
+
+void RuleEditor::retarget_timed_blocks(const ServersByAddress& previous_servers, std::vector<std::string>& notes) {
+  std::map<std::string, Rule> old_blocks;
+  std::map<std::string, Rule> new_blocks;
+  for (const Rule& rule : spec_.rules) {
+    if (rule.match.destination.prefixes.empty()) continue;
+    const auto previous = previous_servers.find(rule.match.destination.prefixes[0].address);
+    if (previous == previous_servers.end()) continue;
+    const std::span<const Server> servers = find_servers(spec_, previous->first);
+    if (std::ranges::equal(servers, previous->second)) continue;
+    for (const Rule& block : retarget_block(rule, previous->second, servers)) {
+      old_blocks.try_emplace(rule.name, rule);
+      Rule& added = new_blocks.try_emplace(block.name, block).first->second;
+      added.expiry_time = std::max(added.expiry_time, block.expiry_time);
+    }
+  }
+  if (old_blocks == new_blocks) return;
+  std::vector<Rule> previous_rules = spec_.rules;
+  std::erase_if(spec_.rules, [&](const Rule& rule) {
+    return old_blocks.contains(rule.name) || (is_timed_block(rule) && new_blocks.contains(rule.name));
+  });
+  try {
+    std::vector<Rule> blocks;
+    blocks.reserve(new_blocks.size());
+    for (const auto& [name, block] : new_blocks) blocks.push_back(block);
+    put_timed_blocks(blocks);
+    for (const auto& [name, block] : old_blocks) record_replaced_item(block, !new_blocks.contains(name), log_);
+  } catch (const Error& error) {
+    spec_.rules = std::move(previous_rules);
+    notes.push_back(fmt::format("The timed blocks of the changed servers keep their ports: {}", error.what()));
+  }
+}
+
+void RuleEditor::apply_operation(const Unblock& unblock, Attempt& attempt) {
+  const std::optional<OverrideTarget> target = find_override_target(spec_, unblock.server);
+  const std::optional<std::string> names =
+      remove_rules([&](const Rule& rule) { return is_timed_block_of(rule, unblock.source, target); });
+  if (!names) {
+    throw Error("no timed block has exactly the source {}{}; see `seawall rules blocks`", to_string(unblock.source),
+                target ? " and the server " + target->description : "");
+  }
+  attempt.record.kind = ChangeKind::kOverride;
+  attempt.record.summary = "removed " + *names;
+  for (const Rule& rule : spec_.rules) {
+    const auto contains_source = [&](const Prefix& prefix) { return prefix.contains(unblock.source.address); };
+    if (rule.action == Action::kBlock && std::ranges::any_of(rule.match.source.prefixes, contains_source)) {
+      attempt.result.notes.push_back(fmt::format("The rule {} still blocks this source", rule.name));
+    }
+  }
+}
+
+void RuleEditor::apply_operation(const SetMode& setting, Attempt& attempt) {
+  const std::optional<OverrideTarget> target = find_override_target(spec_, setting.server);
+  if (!target) throw Error("the server is empty; give an address or a name");
+  if (target->services) {
+    throw Error("{} shares its address, and a mode applies to a whole address; give {} to change all its servers",
+                target->description, to_string(target->address));
+  }
+  auto position = std::ranges::lower_bound(spec_.modes, target->address, {}, &ServerMode::address);
+  const bool is_listed = position != spec_.modes.end() && position->address == target->address;
+  const bool is_edit_last = is_listed && position->origin.is_edit && position->origin.restored_version == 0;
+  if (is_listed ? position->mode == setting.mode && is_edit_last : !setting.mode) return;
+  if (is_listed) {
+    record_replaced_item(*position, /*is_removed=*/!setting.mode, log_);
+    position = spec_.modes.erase(position);
+  } else if (spec_.modes.size() == kNamedItemCountMax) {
+    throw Error("{} servers have a mode of their own, which is the limit; change their prefix", kNamedItemCountMax);
+  }
+  if (setting.mode) spec_.modes.insert(position, {target->address, *setting.mode, {.is_edit = true}});
+  attempt.record.kind = ChangeKind::kOverride;
+  attempt.record.summary = fmt::format("set the mode of {} to {}", to_string(target->address),
+                                       setting.mode ? format_enum(*setting.mode, kModeNames) : "that of its prefix");
+}
+
+void RuleEditor::apply_operation(const RemoveExpiredRules& /*operation*/, Attempt& attempt) {
+  const auto names = remove_rules([&](const Rule& rule) { return has_expired(rule, attempt.record.time); });
+  attempt.record.kind = ChangeKind::kOverride;
+  if (names) attempt.record.summary = kExpirySummaryPrefix + *names;
+}
+
+std::optional<std::string> RuleEditor::remove_rules(const std::function<bool(const Rule&)>& is_removed) {
+  std::vector<std::string> names;
+  for (const Rule& rule : spec_.rules) {
+    if (!is_removed(rule)) continue;
+    names.push_back(rule.name);
+    record_replaced_item(rule, /*is_removed=*/true, log_);
+  }
+  std::erase_if(spec_.rules, is_removed);
+  return names.empty() ? std::nullopt : std::optional(summarize_phrases(names, names.size()));
+}
+
+bool removes_shared_address(const Operation& operation, const Spec& spec) {
+  const auto is_shared_address = [&](const std::string& identifier) {
+    const std::optional<Address> address = try_parse_address(identifier);
+    return address && find_servers(spec, *address).size() > 1;
+  };
+  const auto* edit = std::get_if<ServerEdit>(&operation);
+  return edit != nullptr && std::ranges::any_of(edit->removed_servers, is_shared_address);
+}
+
+bool needs_session_check(const Operation& operation, const Spec& spec) {
+  if (const auto* edit = std::get_if<ServerEdit>(&operation)) {
+    const bool replaces_one_server =
+        edit->added_servers.size() == 1 &&
+        edit->removed_servers == std::vector{to_string(edit->added_servers.front().address)};
+    return edit->removes_all_others || removes_shared_address(operation, spec) ||
+           (edit->added_servers.size() + edit->removed_servers.size() > 1 && !replaces_one_server);
+  }
+  const auto* block = std::get_if<Block>(&operation);
+  return std::holds_alternative<Push>(operation) ||
+         (block != nullptr && block->source != make_host_prefix(block->source.address));
+}
+
+void require_spare_versions(uint64_t file_version, uint64_t newest_version) {
+  if (file_version <= std::max(uint64_t{1} << 52, newest_version + 1)) return;
+  throw Error("version {} would leave too few numbers for later changes; set version = {}", file_version,
+              newest_version + 1);
+}
+
+std::optional<int64_t> find_next_expiry_time(const Spec& spec) {
+  std::optional<int64_t> earliest;
+  for (const Rule& rule : spec.rules) {
+    if (rule.expiry_time) earliest = std::min(*rule.expiry_time, earliest.value_or(INT64_MAX));
+  }
+  return earliest;
+}
+
+}  // namespace seawall::rules

@@ -1,0 +1,228 @@
+#include "rules/changes/server_edit.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "rules/formats/syntax.h"
+#include "rules/model/validation.h"
+
+namespace seawall::rules {
+namespace {
+
+/// Returns, for each of `identifiers`, its servers in `spec`. One pass over the servers resolves all names.
+std::vector<std::span<const Server>> resolve_identifiers(const Spec& spec, std::span<const std::string> identifiers) {
+  std::vector<std::span<const Server>> results(identifiers.size());
+  absl::flat_hash_map<std::string_view, std::vector<size_t>> indexes_by_name;
+  for (size_t index = 0; index < identifiers.size(); ++index) {
+    if (const std::optional<Address> address = try_parse_address(identifiers[index])) {
+      results[index] = find_servers(spec, *address);
+    } else if (!identifiers[index].empty()) {
+      indexes_by_name[identifiers[index]].push_back(index);
+    }
+  }
+  if (indexes_by_name.empty()) return results;
+  for (const Server& server : spec.servers) {
+    const auto entry = indexes_by_name.find(server.name);
+    if (entry == indexes_by_name.end()) continue;
+    for (const size_t index : entry->second) {
+      if (!results[index].empty())
+        throw Error("several servers are named {}; give an address instead", quote_value(server.name));
+      results[index] = {&server, 1};
+    }
+  }
+  return results;
+}
+
+class Planner {
+ public:
+  Planner(const Spec& spec, const ServerEdit& edit) : spec_(spec), edit_(edit), validator_(spec) {}
+
+  ServerEditPlan make_plan() {
+    remove_servers();
+    for (size_t index = 0; index < edit_.added_servers.size(); ++index) {
+      add_server(complete_server(edit_.added_servers[index], edit_.get_omitted_settings(index)));
+    }
+    for (auto entry = plan_.servers_by_address.begin(); entry != plan_.servers_by_address.end();) {
+      entry = count_changes(entry->first, entry->second) ? std::next(entry) : plan_.servers_by_address.erase(entry);
+    }
+    validate_totals();
+    return std::move(plan_);
+  }
+
+ private:
+  std::vector<Server>& get_planned_servers(const Address& address) {
+    const std::span<const Server> listed = find_servers(spec_, address);
+    return plan_.servers_by_address.try_emplace(address, listed.begin(), listed.end()).first->second;
+  }
+
+  void remove_servers() {
+    const auto resolved = resolve_identifiers(spec_, edit_.removed_servers);
+    for (size_t index = 0; index < resolved.size(); ++index) {
+      if (resolved[index].empty()) {
+        throw Error("no listed server has the address or name {}; see `seawall rules show`",
+                    quote_value(edit_.removed_servers[index]));
+      }
+      for (const Server& server : resolved[index]) {
+        std::erase(get_planned_servers(server.address), server);
+        removed_servers_.insert(&server);
+      }
+    }
+    if (!edit_.removes_all_others) return;
+    for (const Server& server : spec_.servers) plan_.servers_by_address[server.address].clear();
+  }
+
+  /// Takes the omitted settings from the listed server that `server` replaces, if there is one.
+  Server complete_server(Server server, OmittedSettings omitted) const {
+    if (!edit_.replaces_existing && !edit_.removes_all_others) return server;
+    const std::span<const Server> listed = find_servers(spec_, server.address);
+    const auto is_replaced = [&](const Server& other) {
+      return !removed_servers_.contains(&other) && (omitted.is_name_omitted || other.name == server.name ||
+                                                    (listed.size() == 1 && is_conflicting(other, server)));
+    };
+    server.policy = normalize_policy(server.policy);
+    if (std::ranges::count_if(listed, is_replaced) > 1)
+      throw Error("several servers share {}; give the name of the one to replace", to_string(server.address));
+    const auto replaced = std::ranges::find_if(listed, is_replaced);
+    if (replaced == listed.end()) return server;
+    if (omitted.is_name_omitted) server.name = replaced->name;
+    if (omitted.are_limits_omitted) server.policy = Policy{replaced->policy->limits_name, server.policy->services};
+    return server;
+  }
+
+  void add_server(Server server) {
+    server.policy = normalize_policy(server.policy);
+    server.origin = {.is_edit = true};
+    validator_.validate_server_address(server.address);
+    if (!added_keys_.emplace(server.address, parse_free_text(server.name)).second)
+      throw Error("the server {} is added twice; remove one", describe_server(server));
+    std::vector<Server>& servers = get_planned_servers(server.address);
+    auto existing = std::ranges::find(servers, server.name, &Server::name);
+    // The only server at an address may be renamed. Among several, a conflict with another name is an error.
+    const bool is_renamed = existing == servers.end() && servers.size() == 1 && is_conflicting(servers[0], server) &&
+                            find_servers(spec_, server.address).size() == 1 &&
+                            !added_keys_.contains({server.address, servers[0].name});
+    if (is_renamed) existing = servers.begin();
+    if (existing == servers.end()) {
+      servers.push_back(std::move(server));
+      if (servers.size() > kServiceCountMax) validate_shared_address(servers);
+    } else if (*existing != server) {
+      if (!edit_.replaces_existing) {
+        throw Error(
+            "the server {} is already listed with other settings; use --replace to overwrite them, or different "
+            "names and ports to share the address",
+            describe_server(*existing));
+      }
+      *existing = std::move(server);
+    } else {
+      existing->origin = {.is_edit = true};  // Otherwise a push without this server would undo the edit.
+    }
+  }
+
+  /// Returns whether the address changes.
+  bool count_changes(const Address& address, std::vector<Server>& servers) {
+    std::ranges::sort(servers, {}, &Server::name);
+    for (const Server& server : servers) validator_.validate_policy(server.policy);
+    validate_shared_address(servers);
+    const std::span<const Server> listed = find_servers(spec_, address);
+    size_t kept_count = 0;
+    size_t changed_count = 0;
+    for (const Server& server : listed) {
+      const auto counterpart = std::ranges::find(servers, server.name, &Server::name);
+      if (counterpart != servers.end() && *counterpart == server &&
+          counterpart->origin.is_edit == server.origin.is_edit &&
+          counterpart->origin.is_set_by_push == server.origin.is_set_by_push &&
+          counterpart->origin.restored_version == server.origin.restored_version) {
+        ++kept_count;
+        continue;
+      }
+      plan_.replaced_servers.push_back(server);
+      if (counterpart != servers.end() || (listed.size() == 1 && servers.size() == 1)) ++changed_count;
+    }
+    plan_.added_count += servers.size() - kept_count - changed_count;
+    plan_.changed_count += changed_count;
+    plan_.removed_count += listed.size() - kept_count - changed_count;
+    return kept_count != listed.size() || kept_count != servers.size();
+  }
+
+  void validate_totals() const {
+    const auto count_services = [](std::span<const Server> servers) {
+      size_t count = 0;
+      for (const Server& server : servers) count += server.policy->services.size();
+      return count;
+    };
+    size_t service_total = count_all_services(spec_);
+    for (const auto& [address, servers] : plan_.servers_by_address) {
+      service_total += count_services(servers) - count_services(find_servers(spec_, address));
+    }
+    validate_server_totals(spec_.servers.size() + plan_.added_count - plan_.removed_count, service_total);
+  }
+
+  const Spec& spec_;
+  const ServerEdit& edit_;
+  ItemValidator validator_;
+  absl::flat_hash_set<std::pair<Address, std::string>> added_keys_;
+  absl::flat_hash_set<const Server*> removed_servers_;  ///< Those that ServerEdit::removed_servers names.
+  ServerEditPlan plan_;
+};
+
+}  // namespace
+
+ServerEditPlan plan_server_edit(const Spec& spec, const ServerEdit& edit) { return Planner(spec, edit).make_plan(); }
+
+void apply_server_plan(Spec& spec, ServerEditPlan plan) {
+  if (plan.servers_by_address.empty()) return;
+  // Rebuilds the range from the first to the last touched address, and then moves the later servers once.
+  std::vector<Server>& listed = spec.servers;
+  const auto first = std::ranges::lower_bound(listed, plan.servers_by_address.begin()->first, {}, &Server::address);
+  auto last = first;
+  std::vector<Server> rebuilt;
+  for (auto& [address, servers] : plan.servers_by_address) {
+    for (; last != listed.end() && last->address <= address; ++last) {
+      if (last->address != address) rebuilt.push_back(std::move(*last));
+    }
+    for (const Server& server : servers) copy_shipped_profiles(spec, server.policy);
+    std::ranges::move(servers, std::back_inserter(rebuilt));
+  }
+  const auto surplus = rebuilt.begin() + std::min(std::ssize(rebuilt), last - first);
+  const auto position = listed.erase(std::move(rebuilt.begin(), surplus, first), last);
+  listed.insert(position, std::make_move_iterator(surplus), std::make_move_iterator(rebuilt.end()));
+}
+
+Spec apply_server_edit(Spec spec, const ServerEdit& edit) {
+  apply_server_plan(spec, plan_server_edit(spec, edit));
+  return spec;
+}
+
+bool is_conflicting(const Server& left, const Server& right) {
+  return left.address == right.address &&
+         (left.name == right.name || !left.can_share_address() || !right.can_share_address() ||
+          find_overlapping_service(left.policy, right.policy) != nullptr);
+}
+
+const Server* find_successor(const Server& server, std::span<const Server> previous_servers,
+                             std::span<const Server> servers) {
+  auto successor = std::ranges::find(servers, server.name, &Server::name);
+  if (successor == servers.end()) {
+    successor = std::ranges::find_if(servers, [&](const Server& renamed) {
+      return is_conflicting(renamed, server) && std::ranges::count(previous_servers, renamed.name, &Server::name) == 0;
+    });
+  }
+  return successor == servers.end() ? nullptr : &*successor;
+}
+
+std::optional<Address> try_parse_address(std::string_view identifier) {
+  try {
+    return parse_address(identifier);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+std::span<const Server> find_identified_servers(const Spec& spec, std::string_view identifier) {
+  return resolve_identifiers(spec, std::array{std::string(identifier)}).front();
+}
+
+}  // namespace seawall::rules

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "rules/model/spec.h"
+
+namespace seawall::rules {
+
+/// The settings that an added server does not state. It keeps those of the listed server that it replaces.
+struct OmittedSettings {
+  bool is_name_omitted = false;
+  bool are_limits_omitted = false;
+};
+
+/// A change to the listed servers. Removals apply first.
+struct ServerEdit {
+  std::vector<Server> added_servers;
+  std::vector<std::string> removed_servers;  ///< Addresses or unique names.
+  bool replaces_existing = false;            ///< Otherwise a listed server with other settings is an error.
+  bool removes_all_others = false;
+  std::vector<OmittedSettings> omitted_settings;  ///< By index in `added_servers`. A server beyond its end omits none.
+
+  OmittedSettings get_omitted_settings(size_t index) const {
+    return index < omitted_settings.size() ? omitted_settings[index] : OmittedSettings{};
+  }
+};
+
+/// A validated edit. Applying it cannot fail, and takes time only for the addresses that it touches.
+struct ServerEditPlan {
+  std::map<Address, std::vector<Server>> servers_by_address;  ///< The new content of each address that changes.
+  std::vector<Server> replaced_servers;                       ///< The former state of those removed or changed.
+  size_t added_count = 0;
+  size_t changed_count = 0;
+  size_t removed_count = 0;
+};
+
+/// Throws an Error if `edit` would make `spec` invalid.
+ServerEditPlan plan_server_edit(const Spec& spec, const ServerEdit& edit);
+void apply_server_plan(Spec& spec, ServerEditPlan plan);
+/// Returns a valid spec with the same version, or throws an Error.
+Spec apply_server_edit(Spec spec, const ServerEdit& edit);
+
+/// Returns whether two servers cannot both be listed.
+bool is_conflicting(const Server& left, const Server& right);
+/// Returns the server of `servers` that has the name of `server`, or else replaces it under a name that
+/// `previous_servers` lacks, or null. Both lists are of its address.
+const Server* find_successor(const Server& server, std::span<const Server> previous_servers,
+                             std::span<const Server> servers);
+/// Returns no value if `identifier` is not an address, and so is a name.
+std::optional<Address> try_parse_address(std::string_view identifier);
+/// Returns the listed servers at an address, or the one with a name. Throws an Error if the name is not unique.
+std::span<const Server> find_identified_servers(const Spec& spec, std::string_view identifier);
+
+}  // namespace seawall::rules

@@ -1,0 +1,119 @@
+/// The format: magic, format version, checksum of the rest, rule set version, content. The content is the fields of
+/// format 1 by position, followed in format 2 by a map from the name of each added field to its encoded value.
+#include "rules/formats/codec.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "rules/formats/field_codec.h"
+#include "rules/model/validation.h"
+
+namespace seawall::rules {
+namespace {
+
+constexpr std::array<uint8_t, 4> kMagic{'S', 'W', 'R', 'S'};
+constexpr size_t kChecksumOffset = 8;
+constexpr size_t kVersionOffset = 16;
+constexpr size_t kContentOffset = 24;
+
+uint64_t hash_bytes(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+void encode_added_fields(const Spec& spec, Encoder& encoder) {
+  std::map<std::string, Bytes> fields;
+  visit_added_fields(spec, [&](const FieldPath& path, const auto& value, const auto& /*format1_value*/) {
+    fields[path.format_name()] = encode_fields(value);
+  });
+  encoder(fields);
+}
+
+void decode_added_fields(Decoder& decoder, Spec& spec) {
+  std::map<std::string, Bytes> fields;
+  decoder(fields);
+  visit_added_fields(spec, [&](const FieldPath& path, auto& value, const auto& /*format1_value*/) {
+    const auto field = fields.extract(path.format_name());
+    if (field) value = decode_fields<std::remove_reference_t<decltype(value)>>(field.mapped());
+  });
+  if (!fields.empty()) {
+    throw DecodeError("the rule set has the field {}, which this build does not know",
+                      quote_value(fields.begin()->first));
+  }
+}
+
+}  // namespace
+
+std::optional<std::string> find_format2_feature(const Spec& spec) {
+  if (spec.version > kFormat1VersionMax) return "a version above " + std::to_string(kFormat1VersionMax);
+  if (count_all_services(spec) > kFormat1ServiceTotalMax)
+    return fmt::format("over {} services", kFormat1ServiceTotalMax);
+  const auto shared = std::ranges::adjacent_find(spec.servers, {}, &Server::address);
+  if (shared != spec.servers.end()) return "several servers at " + to_string(shared->address);
+  std::optional<std::string> feature;
+  visit_added_fields(spec, [&](const FieldPath& path, const auto& value, const auto& format1_value) {
+    if (!feature && value != format1_value) feature = "the setting " + path.format_name();
+  });
+  return feature;
+}
+
+void require_format(const Spec& spec, uint32_t format_max) {
+  if (format_max >= kRuleFormatVersion) return;
+  if (const std::optional<std::string> feature = find_format2_feature(spec)) {
+    throw Error(
+        "a rule set with {} needs format 2, but a node reads only format 1; upgrade every node first, or remove "
+        "the nodes that are gone; see `seawall status`",
+        *feature);
+  }
+}
+
+Bytes encode(const Spec& spec) {
+  const uint32_t format = find_format2_feature(spec) ? 2 : 1;
+  Bytes encoded;
+  ByteWriter writer(encoded);
+  writer.write(kMagic);
+  writer.write(format);
+  writer.write(uint64_t{0});
+  writer.write(spec.version);
+  Encoder encoder(encoded);
+  encoder(spec);
+  if (format >= 2) encode_added_fields(spec, encoder);
+  const uint64_t checksum = hash_bytes(ByteView(encoded).subspan(kVersionOffset));
+  std::memcpy(&encoded[kChecksumOffset], &checksum, sizeof(checksum));
+  return encoded;
+}
+
+bool is_encoded(ByteView bytes) { return to_string_view(bytes).starts_with(to_string_view(kMagic)); }
+
+Spec decode(ByteView encoded) {
+  const EncodedHeader header = decode_header(encoded);
+  Spec spec{.version = header.version};
+  Decoder decoder(encoded.subspan(kContentOffset));
+  decoder(spec);
+  if (header.format >= 2) {
+    decode_added_fields(decoder, spec);
+  } else {
+    for (auto& [name, profile] : spec.profiles) complete_shipped_profile(profile);
+  }
+  decoder.require_end();
+  validate_spec(spec);
+  return spec;
+}
+
+EncodedHeader decode_header(ByteView encoded) {
+  ByteReader reader(encoded);
+  if (reader.read<std::array<uint8_t, 4>>() != kMagic) throw DecodeError("the data is not an encoded rule set");
+  const auto format = reader.read<uint32_t>();
+  if (format == 0 || format > kRuleFormatVersion) {
+    throw DecodeError(
+        "the rule set has format {}, but this build reads formats 1 to {}; use the same release of seawall "
+        "for the command and the nodes",
+        format, kRuleFormatVersion);
+  }
+  const auto checksum = reader.read<uint64_t>();
+  if (checksum != hash_bytes(encoded.subspan(kVersionOffset)))
+    throw DecodeError("the rule set is corrupt: its checksum differs");
+  return {reader.read<uint64_t>(), hash_bytes(encoded.subspan(kContentOffset)), format};
+}
+
+}  // namespace seawall::rules

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+#include "rules/model/spec.h"
+
+namespace seawall::rules {
+
+/// The newest format. A set is encoded in the oldest format that represents it exactly, so a cluster that uses no
+/// feature of format 2 stays readable by builds that know only format 1.
+inline constexpr uint32_t kRuleFormatVersion = 2;
+
+/// Names a setting of `spec` that format 1 cannot represent.
+std::optional<std::string> find_format2_feature(const Spec& spec);
+/// Throws an Error that names the feature if `spec` needs a format above `format_max`.
+void require_format(const Spec& spec, uint32_t format_max);
+
+/// Returns the compact, self-contained and checksummed form in which a rule set travels and is stored. Equal specs
+/// give equal bytes. `spec` must be valid.
+Bytes encode(const Spec& spec);
+
+/// Tells an encoded rule set from text by its first bytes.
+bool is_encoded(ByteView bytes);
+
+/// Returns a valid spec, or throws an Error for any other input.
+Spec decode(ByteView encoded);
+
+/// The part of an encoded rule set that can be read without decoding the rest.
+struct EncodedHeader {
+  uint64_t version = 0;
+  uint64_t content_digest = 0;  ///< Of everything but the version.
+  uint32_t format = 0;
+};
+
+/// Verifies the checksum and reads the header.
+EncodedHeader decode_header(ByteView encoded);
+
+}  // namespace seawall::rules

@@ -1,0 +1,140 @@
+#include "rules/formats/session_file.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "config/csv_reader.h"
+
+namespace seawall::rules {
+namespace {
+
+constexpr std::string_view kVersionPrefix = "# seawall sessions format ";
+constexpr std::string_view kVersion = "1";
+constexpr auto kColumns = std::to_array<const char*>(
+    {"protocol", "client", "client_port", "server", "server_port", "proof", "timeout_class"});
+constexpr size_t kChunkSize = size_t{8} << 20U;
+
+/// Returns the next whole lines of `input`, after the partial line that the previous call left in `remainder`.
+std::string read_lines(std::istream& input, std::string& remainder, std::string_view source_name) {
+  std::string text = std::exchange(remainder, {});
+  const size_t old_size = text.size();
+  text.resize(old_size + kChunkSize);
+  input.read(&text[old_size], kChunkSize);
+  if (input.bad()) throw_system_error("cannot read {}", source_name);
+  text.resize(old_size + static_cast<size_t>(input.gcount()));
+  if (input.eof()) return text;
+  const size_t line_end = text.rfind('\n');
+  if (line_end == std::string::npos)
+    throw Error("{} has a line of over {} bytes; it is no session file", source_name, kChunkSize);
+  remainder = text.substr(line_end + 1);
+  text.resize(line_end + 1);
+  return text;
+}
+
+/// Returns the delimiter that follows the header's first column.
+char find_delimiter(std::string_view text) {
+  for (const std::string_view line : split_words(text.substr(0, 65536), "\n")) {
+    const size_t index = line.find_first_of(",;\t");
+    if (index != std::string_view::npos && line.substr(0, index).find('#') == std::string_view::npos) {
+      return line[index];
+    }
+  }
+  return ',';
+}
+
+void check_version(std::string_view comment) {
+  if (comment.starts_with(kVersionPrefix) && comment.substr(kVersionPrefix.size()) != kVersion) {
+    throw Error("{} is not format {}; import it with the release that exported it", quote_value(comment), kVersion);
+  }
+}
+
+/// The index in a row of each of kColumns.
+using Layout = std::array<size_t, kColumns.size()>;
+
+/// Finds the columns by name, in any order and among others.
+Layout parse_header(const CsvRow& row) {
+  std::vector<std::string> names;
+  names.reserve(row.cells.size());
+  for (const std::string& cell : row.cells)
+    names.push_back(absl::StrReplaceAll(absl::AsciiStrToLower(cell), {{" ", "_"}}));
+  Layout layout{};
+  for (size_t column = 0; column < kColumns.size(); ++column) {
+    if (std::ranges::count(names, kColumns[column]) != 1) {
+      throw Error(R"(the header {} needs exactly one column "{}"; write "{}")",
+                  quote_value(fmt::to_string(fmt::join(row.cells, ","))), kColumns[column], fmt::join(kColumns, ","));
+    }
+    layout[column] = static_cast<size_t>(std::ranges::find(names, kColumns[column]) - names.begin());
+  }
+  return layout;
+}
+
+SessionEntry parse_row(const CsvRow& row, const Layout& layout) {
+  std::array<std::string_view, kColumns.size()> cells;
+  for (size_t column = 0; column < kColumns.size(); ++column) {
+    if (layout[column] >= row.cells.size()) throw Error("the row has no {}; add it", kColumns[column]);
+    cells[column] = row.cells[layout[column]];
+  }
+  const SessionKey key{parse_address(cells[1]), parse_address(cells[3]),
+                       static_cast<uint16_t>(parse_unsigned(cells[2], 0, UINT16_MAX, "client_port")),
+                       static_cast<uint16_t>(parse_unsigned(cells[4], 0, UINT16_MAX, "server_port")),
+                       parse_enum(cells[0], kTransportNames)};
+  if (key.remote.is_ipv4() != key.server.is_ipv4()) {
+    throw Error("client {} and server {} must both be IPv4 or both be IPv6", cells[1], cells[3]);
+  }
+  return {key,
+          {{}, parse_enum(cells[5], kProofLevelNames), static_cast<uint8_t>(parse_enum(cells[6], kTimeoutClassNames))}};
+}
+
+}  // namespace
+
+std::string format_session_header() {
+  return fmt::format("{}{}\n{}\n", kVersionPrefix, kVersion, fmt::join(kColumns, ","));
+}
+
+void append_session_row(const SessionEntry& entry, std::string& output) {
+  const SessionKey& key = entry.key;
+  fmt::format_to(std::back_inserter(output), "{},{},{},{},{},{},{}\n", format_enum(key.transport, kTransportNames),
+                 to_string(key.remote), key.remote_port, to_string(key.server), key.server_port,
+                 format_enum(entry.value.proof, kProofLevelNames), kTimeoutClassNames[entry.value.timeout_class].name);
+}
+
+void parse_session_file(std::istream& input, std::string_view source_name,
+                        const std::function<void(const SessionEntry&)>& consume) {
+  std::string remainder;
+  size_t line_number = 1;
+  char delimiter = ',';
+  std::optional<Layout> layout;
+  bool is_end_missing = false;
+  while (!input.eof()) {
+    const std::string text = normalize_text(read_lines(input, remainder, source_name), source_name);
+    if (!layout) delimiter = find_delimiter(text);
+    for (const CsvRow& row : parse_csv(text, delimiter, source_name, line_number)) {
+      std::optional<SessionEntry> entry;
+      try {
+        if (row.cells[0].starts_with('#')) {
+          check_version(row.cells[0]);
+          if (row.cells[0].starts_with(kSessionFileBegin)) is_end_missing = true;
+          if (row.cells[0].starts_with(kSessionFileEnd)) is_end_missing = false;
+        } else if (!layout) {
+          layout = parse_header(row);
+        } else {
+          entry = parse_row(row, *layout);
+        }
+      } catch (const Error& error) {
+        throw Error("{}:{}: {}", source_name, row.line_number, error.what());
+      }
+      if (entry) consume(*entry);
+    }
+    line_number += static_cast<size_t>(std::ranges::count(text, '\n'));
+  }
+  if (is_end_missing) {
+    throw Error(R"({} is truncated after line {}; to import it anyway, append the line "{}")", source_name,
+                line_number - 1, kSessionFileEnd);
+  }
+  if (!layout) throw Error("{} has no header; it must start with \"{}\"", source_name, fmt::join(kColumns, ","));
+}
+
+}  // namespace seawall::rules

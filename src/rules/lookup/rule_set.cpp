@@ -1,0 +1,55 @@
+#include "rules/lookup/rule_set.h"
+
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "rules/lookup/compile_matcher.h"
+#include "rules/lookup/stable_indexes.h"
+
+namespace seawall::rules {
+namespace {
+
+std::vector<uint32_t> assign_budget_indexes(const Spec& spec, const RuleSet* previous) {
+  std::map<std::string_view, uint32_t> indexes_by_name;
+  for (uint32_t index = 0; previous != nullptr && index < previous->get_rules().size(); ++index) {
+    indexes_by_name[previous->get_rules()[index].name] = previous->get_budget_index(index);
+  }
+  std::vector<std::optional<uint32_t>> previous_indexes(spec.rules.size());
+  for (size_t index = 0; index < spec.rules.size(); ++index) {
+    if (const auto earlier = indexes_by_name.extract(spec.rules[index].name))
+      previous_indexes[index] = earlier.mapped();
+  }
+  return assign_stable_indexes(previous_indexes, 0, kRuleCountMax);
+}
+
+bool are_enforced(const auto& entries) {
+  return std::ranges::all_of(entries, [](const auto& entry) { return entry.mode == Mode::kEnforce; });
+}
+
+}  // namespace
+
+RuleSet::RuleSet(Spec spec, const RuleSet* previous)
+    : spec_(std::move(spec)),
+      servers_(spec_, previous == nullptr ? nullptr : &previous->servers_),
+      budget_indexes_(assign_budget_indexes(spec_, previous)),
+      is_enforced_everywhere_(are_enforced(spec_.protected_prefixes) && are_enforced(spec_.modes)) {
+  if (previous != nullptr && previous->spec_.rules == spec_.rules && previous->spec_.lists == spec_.lists) {
+    block_rules_ = previous->block_rules_.copy_for_spec(spec_);
+    other_rules_ = previous->other_rules_.copy_for_spec(spec_);
+  } else {
+    block_rules_ = compile_matcher(spec_, /*is_for_blocks=*/true);
+    other_rules_ = compile_matcher(spec_, /*is_for_blocks=*/false);
+  }
+}
+
+bool RuleSet::may_allow_flow(const Packet& packet) const {
+  return other_rules_.visit_endpoint_matches(packet, [&](uint32_t rule_index) {
+    const Rule& rule = spec_.rules[rule_index];
+    const auto has_protocol = [&](const Range& range) { return range.contains(packet.protocol); };
+    return rule.action == Action::kAllow &&
+           (rule.match.protocols.empty() || std::ranges::any_of(rule.match.protocols, has_protocol));
+  });
+}
+
+}  // namespace seawall::rules

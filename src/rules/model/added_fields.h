@@ -1,0 +1,71 @@
+/// The fields that format 2 adds to format 1. They are encoded by name, so a new one needs only a row in
+/// kServerLimitFields, kSiteLimitFields or kAddedProfileFields. A set that lacks a field has its default value.
+#pragma once
+
+#include <string_view>
+#include <tuple>
+
+#include "rules/model/spec.h"
+
+namespace seawall::rules {
+
+/// `Value` is any type that rules/field_codec.h encodes.
+template <typename Value>
+struct ProfileField {
+  std::string_view key;
+  Value Profile::* member;
+};
+
+/// The members of Profile that encode_profile omits.
+inline constexpr std::tuple kAddedProfileFields{
+    ProfileField{"first_packets", &Profile::first_packets},
+    ProfileField{"requires", &Profile::prerequisite},
+    ProfileField{"flows_per_second", &Profile::flows_per_second},
+    ProfileField{"session_packets_per_second", &Profile::session_packets_per_second},
+    ProfileField{"session_bytes_per_second", &Profile::session_bytes_per_second},
+    ProfileField{"rotating_tokens", &Profile::rotating_tokens},
+};
+
+/// Returns what format 1 keeps of `profile`: its added fields have their default values.
+Profile remove_added_fields(const Profile& profile);
+
+/// If `profile` is a shipped profile without its added fields, restores them. So the shipped profiles fit into
+/// format 1.
+void complete_shipped_profile(Profile& profile);
+
+/// The position of a field in a rule file. Empty parts are omitted from its name.
+struct FieldPath {
+  std::string_view table;
+  std::string_view item_name;
+  std::string_view key;
+
+  std::string format_name() const;
+};
+
+/// Calls `visit(path, value, format1_value)` for each added field of `spec`, which may be const. `format1_value` is
+/// the value that the field has after a round trip through format 1.
+void visit_added_fields(auto& spec, auto visit) {
+  for (const auto& field : kSiteLimitFields) {
+    if (field.first_format_version == 1) continue;
+    visit(FieldPath{"site", "", field.key}, spec.site.*field.member, SiteLimits{}.*field.member);
+  }
+  for (auto& [name, limits] : spec.limits) {
+    for (const auto& field : kServerLimitFields) {
+      if (field.first_format_version == 1) continue;
+      visit(FieldPath{"limits", name, field.key}, limits.*field.member, ServerLimits{}.*field.member);
+    }
+  }
+  for (auto& entry : spec.profiles) {
+    Profile format1_profile = remove_added_fields(entry.second);
+    complete_shipped_profile(format1_profile);
+    const auto visit_rows = [&](const auto&... field) {
+      (visit(FieldPath{"profiles", entry.first, field.key}, entry.second.*field.member, format1_profile.*field.member),
+       ...);
+    };
+    std::apply(visit_rows, kAddedProfileFields);
+  }
+  for (auto& rule : spec.rules) visit(FieldPath{"rule", rule.name, "until"}, rule.expiry_time, std::nullopt);
+  visit(FieldPath{"modes"}, spec.modes, std::vector<ServerMode>{});
+}
+
+}  // namespace seawall::rules

@@ -1,0 +1,108 @@
+// The binary encoding of profiles, and the shipped profiles.
+#include "rules/model/profile.h"
+
+#include "config/toml_reader.h"
+
+namespace seawall::rules {
+namespace {
+
+template <typename Item, typename Encode>
+void encode_list(const std::vector<Item>& items, ByteWriter& writer, Encode encode) {
+  writer.write_count(items.size());
+  for (const Item& item : items) encode(item, writer);
+}
+
+template <typename Decode>
+auto decode_list(ByteReader& reader, Decode decode) {
+  std::vector<decltype(decode(reader))> items;
+  for (size_t count = reader.read_count(); count > 0; --count) items.push_back(decode(reader));
+  return items;
+}
+
+void encode_pattern(const PacketPattern& pattern, ByteWriter& writer) {
+  encode_list(pattern.prefix, writer, [](MaskedByte byte, ByteWriter& output) { output.write(byte); });
+  writer.write(pattern.min_length);
+  writer.write(pattern.max_length);
+}
+
+PacketPattern decode_pattern(ByteReader& reader) {
+  return {decode_list(reader, [](ByteReader& input) { return input.read<MaskedByte>(); }), reader.read<uint16_t>(),
+          reader.read<uint16_t>()};
+}
+
+void encode_location(const TokenLocation& location, ByteWriter& writer) {
+  encode_pattern(location.guard, writer);
+  writer.write(location.offset);
+  writer.write_bytes(location.marker);
+  writer.write(location.skipped_field_count);
+  writer.write(location.attribute.has_value());
+  writer.write(location.attribute.value_or(0));
+  writer.write(location.length);
+}
+
+TokenLocation decode_location(ByteReader& reader) {
+  TokenLocation location{decode_pattern(reader), reader.read<uint16_t>()};
+  const ByteView marker = reader.read_bytes();
+  location.marker.assign(marker.begin(), marker.end());
+  location.skipped_field_count = reader.read<uint8_t>();
+  const bool has_attribute = reader.read<bool>();
+  if (const auto attribute = reader.read<uint16_t>(); has_attribute) location.attribute = attribute;
+  location.length = reader.read<uint8_t>();
+  return location;
+}
+
+std::vector<Profile> parse_shipped_profiles() {
+  constexpr std::string_view kText =
+#include "rules/shipped_profiles.inc"
+      ;
+  const TomlDocument document = TomlDocument::parse(kText, "shipped.toml");
+  std::vector<Profile> profiles;
+  for (const TomlValue& entry : document.get_root().get_table("profiles").get_entries()) {
+    profiles.push_back(parse_profile(std::string(entry.get_key()), entry.as_table()));
+  }
+  document.refuse_unknown_keys();
+  return profiles;
+}
+
+}  // namespace
+
+PatternList::PatternList(std::vector<PacketPattern> patterns) : patterns_(std::move(patterns)) {
+  for (const PacketPattern& pattern : patterns_) {
+    const MaskedByte first = pattern.prefix.empty() ? MaskedByte{} : pattern.prefix[0];
+    for (size_t byte = 0; byte < first_bytes_.size(); ++byte) {
+      if ((byte & first.mask) == first.value) first_bytes_.set(byte);
+    }
+  }
+}
+
+void encode_profile(const Profile& profile, ByteWriter& writer) {
+  writer.write_string(profile.name);
+  writer.write(profile.timeout_class);
+  writer.write(profile.exchange);
+  encode_list(profile.server_tokens, writer, encode_location);
+  encode_list(profile.remote_tokens, writer, encode_location);
+  encode_list(profile.verdicts.get_patterns(), writer, encode_pattern);
+  writer.write(profile.companion);
+  encode_list(profile.queries.get_patterns(), writer, encode_pattern);
+  encode_list(profile.query_replies.get_patterns(), writer, encode_pattern);
+}
+
+Profile decode_profile(ByteReader& reader) {
+  // A braced list is evaluated from left to right.
+  return {std::string(reader.read_string()),
+          reader.read_enum(TimeoutClass::kCustom4),
+          reader.read<bool>(),
+          decode_list(reader, decode_location),
+          decode_list(reader, decode_location),
+          decode_list(reader, decode_pattern),
+          reader.read<bool>(),
+          decode_list(reader, decode_pattern),
+          decode_list(reader, decode_pattern)};
+}
+
+const std::vector<Profile>& get_shipped_profiles() {
+  static const std::vector<Profile> profiles = parse_shipped_profiles();
+  return profiles;
+}
+
+}  // namespace seawall::rules
