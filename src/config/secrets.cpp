@@ -70,8 +70,8 @@ struct Secrets::State {
   std::map<AuthenticationPurpose, RotatingKey> keys;
 };
 
-Secrets::Secrets(const HashKeys& hash_keys, CredentialSet credentials, uid_t owner_id)
-    : hash_keys_(hash_keys), owner_id_(owner_id), state_(std::make_shared<State>()) {
+Secrets::Secrets(const HashKeys& hash_keys, CredentialSet credentials, uid_t owner_id, uint64_t cluster_id)
+    : hash_keys_(hash_keys), owner_id_(owner_id), cluster_id_(cluster_id), state_(std::make_shared<State>()) {
   state_->credentials = std::move(credentials);
 }
 

@@ -48,10 +48,12 @@ CredentialSet decode_credential_set(const nlohmann::json& encoded);
 /// The content of a cluster's secrets directory. Copies share their state, and any thread may call any method.
 class Secrets {
  public:
-  Secrets(const HashKeys& hash_keys = {}, CredentialSet credentials = {}, uid_t owner_id = 0);
+  Secrets(const HashKeys& hash_keys = {}, CredentialSet credentials = {}, uid_t owner_id = 0, uint64_t cluster_id = 0);
 
   /// Returns the user who owns the secrets directory.
   uid_t get_owner_id() const { return owner_id_; }
+  /// Returns the id in the cluster.toml beside that directory, or 0. A restore keeps the secrets and changes the id.
+  uint64_t get_cluster_id() const { return cluster_id_; }
   const HashKeys& get_hash_keys() const { return hash_keys_; }
   SecretKey derive_key(KeyPurpose purpose) const;
 
@@ -65,6 +67,7 @@ class Secrets {
 
   HashKeys hash_keys_;
   uid_t owner_id_;
+  uint64_t cluster_id_;
   std::shared_ptr<State> state_;
 };
 

@@ -100,14 +100,17 @@ Secrets load_secrets(const ClusterDirectory& directory) {
   const auto rotation = read_rotation_file(path / kRotationFile, is_rotating);
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) throw_system_error("cannot read {}", path.string());
-  if (rotation) return {hash_keys, *rotation, status.st_uid};
+  const fs::path config_path = directory.get_config_path();
+  const uint64_t cluster_id = fs::exists(config_path) ? load_cluster_config(config_path).cluster_id : 0;
+  if (rotation) return {hash_keys, *rotation, status.st_uid, cluster_id};
   std::string admin_token = read_text_file(path / kAdminTokenFile);
   absl::StripAsciiWhitespace(&admin_token);
   parse_secret_key(admin_token, (path / kAdminTokenFile).string());  // A short token would authenticate nothing.
   return {hash_keys,
           {{cluster_key, admin_token, read_optional_file(path / kCertificateFile),
             read_optional_file(path / kPrivateKeyFile)}},
-          status.st_uid};
+          status.st_uid,
+          cluster_id};
 }
 
 void save_secrets(const ClusterDirectory& directory, const Secrets& secrets) {
