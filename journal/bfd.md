@@ -28,6 +28,19 @@ BIRD 2.0.12 at 3 x 20 ms across a veth pair, six cycles with outages of 1 ms to 
 | Health callback turns true | The node's session is Up | 0.48 to 0.77 ms |
 | Health callback turns false | The router's answer confirms it | 0.47 to 0.70 ms |
 
+## A link interruption
+
+An interruption of 70 ms ends every session, and also loses both sides' Down packets. Each side then waited for its idle
+interval, so BIRD had no filter for 738 to 781 ms in 14 of 15 trials with 6 filters.
+
+| Option | Result |
+|---|---|
+| A route without BFD as the last resort | Rejected on paper: it sends traffic to a restarted filter, against P2 |
+| `idle tx interval 20 ms` in BIRD | No route for 6 to 12 ms. It helps only with a router that has such an option. |
+| The node repeats an unanswered Poll after a sixteenth of its age, between the Up and the idle interval | Chosen. It needs only the Final that RFC 5880 section 6.8.7 demands of any router. A router that stays silent gets about 90 more packets per session, once. |
+
+The last two depart from section 6.8.3, which sets one second so that a session that is down costs almost nothing. That still holds.
+
 ## A wrong guess
 
 Sessions were first told apart by source IP address alone, as RFC 5881 does for the first packet. A machine with one

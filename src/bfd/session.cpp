@@ -8,6 +8,8 @@ namespace {
 
 /// Lower bound of the transmit interval while the session is not Up (RFC 5880 section 6.8.3).
 constexpr std::chrono::microseconds kIdleInterval = std::chrono::seconds(1);
+/// An unanswered Poll is repeated after this fraction of its age, which bounds how much a link failure is prolonged.
+constexpr int kPollAgeDivisor = 16;
 
 }  // namespace
 
@@ -54,7 +56,8 @@ std::optional<ControlPacket> Session::take_due_packet(Instant now) {
     return packet;
   }
   const std::optional<Instant> periodic_deadline = get_periodic_deadline();
-  if (!std::exchange(is_change_due_, false) && (!periodic_deadline || now < *periodic_deadline)) return std::nullopt;
+  if (!is_change_due_ && (!periodic_deadline || now < *periodic_deadline)) return std::nullopt;
+  if (std::exchange(is_change_due_, false)) change_transmit_time_ = now;
 
   // RFC 5880 section 6.8.7: 75 to 100% of the interval, or at most 90% if a single lost packet ends the session.
   const int maximum_percent = timing_.detect_multiplier == 1 ? 90 : 100;
@@ -109,7 +112,10 @@ std::chrono::microseconds Session::get_tx_interval() const {
 std::optional<Instant> Session::get_periodic_deadline() const {
   const bool is_demand_active = remote_ && remote_->demand && state_ == State::kUp && remote_->state == State::kUp;
   if (remote_min_rx_interval_.count() == 0 || (is_demand_active && !is_polling_)) return std::nullopt;
-  return last_transmit_time_ + get_tx_interval() * interval_percent_ / 100;
+  const Duration poll_interval = std::max<Duration>(std::max(timing_.interval, remote_min_rx_interval_),
+                                                    (last_transmit_time_ - change_transmit_time_) / kPollAgeDivisor);
+  const Duration interval = std::min<Duration>(get_tx_interval(), is_polling_ ? poll_interval : Duration::max());
+  return last_transmit_time_ + interval * interval_percent_ / 100;
 }
 
 ControlPacket Session::build_packet(Instant now) {

@@ -20,6 +20,10 @@ struct Timing {
 ///
 /// Routers send only one packet per second while a session is down. To avoid waiting for it, every state change is
 /// transmitted at once and starts a Poll Sequence, which the peer must answer immediately with its own state.
+///
+/// The link failure that ends a session also loses that packet. A Poll is therefore repeated until it is answered, at
+/// first at the interval of an Up session. This departs from the one second of RFC 5880 section 6.8.3, but not from the
+/// peer's Required Min RX Interval.
 class Session {
  public:
   /// The session starts disabled. `local_discriminator` must not be zero; it also seeds the transmit jitter.
@@ -80,6 +84,7 @@ class Session {
   bool is_polling_ = false;
   bool is_final_due_ = false;
   bool is_change_due_ = true;
+  Instant change_transmit_time_{};  ///< When the current state was first transmitted.
   Instant last_transmit_time_{};
   int interval_percent_ = 100;
 

@@ -163,6 +163,31 @@ TEST_F(BfdSessionTest, RecoveryDoesNotWaitForAPeriodicPacket) {
   }
 }
 
+TEST_F(BfdSessionTest, SessionReturnsWithinAnIntervalOrASixteenthOfALinkInterruption) {
+  for (const Duration interruption : {70ms, 110ms, 300ms, 2000ms, 60'000ms}) {
+    for (const auto& [is_uplink_working, is_downlink_working] :
+         {std::pair{false, false}, {true, false}, {false, true}}) {
+      is_node_heard = is_uplink_working;
+      is_router_heard = is_downlink_working;
+      run_for(interruption);
+      ASSERT_NE(router.get_state(), State::kUp);
+      is_node_heard = is_router_heard = is_router_final_only = true;
+      run_for(std::clamp<Duration>(interruption / 16, 20ms, 1s));
+      EXPECT_EQ(router.get_state(), State::kUp) << interruption.count() << is_uplink_working << is_downlink_working;
+      is_router_final_only = false;
+      run_for(100ms);
+    }
+  }
+}
+
+TEST_F(BfdSessionTest, UnansweredPollSlowsDownToTheIdleRate) {
+  is_node_heard = is_router_heard = false;
+  run_for(20s);
+  node_packets.clear();
+  run_for(30s);
+  EXPECT_LE(node_packets.size(), 40);
+}
+
 TEST_F(BfdSessionTest, NodeThatNoLongerHearsTheRouterDoesNotBringItUp) {
   node.set_enabled(false, now);
   run_for(2s);
