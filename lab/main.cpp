@@ -118,7 +118,7 @@ bool run_and_report(const CommandLine& command) {
     throw;
   }
   fmt::print("{}", format_verdict(report));
-  if (command.keeps_files || report.at("outcome") == "failed") {
+  if (command.keeps_files || report.at("passed") == false) {
     fmt::print("The cluster's files and logs are in {}\n", options.work_directory.string());
   } else {
     remove_all(options.work_directory);

@@ -21,7 +21,7 @@ void add_violation(Promise promise, const PacketRecord& record, const History& h
 /// Returns kDropped unless something other than the cluster's own state explains that `record` did not arrive.
 Loss classify_loss(const PacketRecord& record, const History& history) {
   const Interval sent = record.get_send_interval();
-  if (record.filter == kNoRoute) return Loss::kDropped;
+  if (record.filter == kNoRoute) return history.is_router_reconnecting(sent) ? Loss::kFailover : Loss::kDropped;
   if (history.is_sent_to_stopped_node(record.filter, sent)) return Loss::kFailover;
   if (history.is_out_of_use(record.filter, sent)) return Loss::kMisrouted;
   return history.socket_drops.overlaps({sent.begin, sent.end + kLossTimeout}) ? Loss::kUnattributed : Loss::kDropped;

@@ -15,8 +15,11 @@ enum class FaultKind : uint8_t {
   kDrain,      ///< A graceful stop or an upgrade, which excuses no loss. Ends when the next process starts.
   kPartition,  ///< Cuts links between nodes, in one or both directions. The router still reaches them.
   kSlowLink,
-  kDisk,     ///< A slow or full disk, which excuses nothing but a rule push that fails.
-  kUnknown,  ///< Injected from outside: any of the above, any number of times, including a cut from the router.
+  kLinkLoss,    ///< Random loss on every link between nodes. It may delay sessions, but excuses no loss.
+  kRouterLink,  ///< No packet passes between the router and any node.
+  kSlowNode,    ///< The node gets only a part of its CPU time.
+  kDisk,        ///< A slow or full disk, which excuses nothing but a rule push that fails.
+  kUnknown,     ///< Injected from outside: any of the above, any number of times, including a cut from the router.
 };
 
 struct Fault {
@@ -26,6 +29,8 @@ struct Fault {
   bool keeps_disk = false;    ///< Of a restart.
 
   bool is_link_fault() const { return kind == FaultKind::kPartition || kind == FaultKind::kSlowLink; }
+  /// Returns whether its nodes are stopped, or may be too slow to take part in the cluster.
+  bool stops_nodes() const { return stops_packets() || kind == FaultKind::kDrain || kind == FaultKind::kSlowNode; }
   /// Returns whether its nodes can stop reading packets without warning.
   bool stops_packets() const {
     return kind == FaultKind::kKill || kind == FaultKind::kPause || kind == FaultKind::kUnknown;

@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 
 /// Packets sent this long before a fault may still be in the node's socket.
 constexpr Duration kQueueingMargin = 100ms;
-/// The same, for a node whose queue is overflowing anyway.
+/// The same, for a node whose queue is overflowing anyway, or that keeps running.
 constexpr Duration kOverloadedQueueingMargin = 20ms;
 /// A tracker has synced a session to its disk after this time.
 constexpr Duration kDiskSyncTime = 1500ms;
@@ -29,6 +29,10 @@ constexpr Duration kRuleLoadTime = 1s;
 constexpr Duration kDetectionMargin = 40ms;
 /// A new primary and new owners of flows take over within this time of a tracker's failure.
 constexpr Duration kFailoverTime = 500ms;
+/// A node that cannot keep up may lose packets for this long before it withdraws.
+constexpr Duration kSlowNodeLossMax = 100ms;
+/// The kernel's timeout of an interruption is rounded up to its tick.
+constexpr Duration kTimerMargin = 10ms;
 
 }  // namespace
 
@@ -63,8 +67,16 @@ bool History::is_out_of_use(NodeId filter, const Interval& sent) const {
 bool History::is_sent_to_stopped_node(NodeId node, const Interval& sent) const {
   const Interval* use = nodes[node].used.find_latest(sent.begin);
   return std::ranges::any_of(faults, [&](const FaultRecord& record) {
-    if (!record.fault.stops_packets() || !record.fault.hits_node(node)) return false;
+    if (!record.fault.hits_node(node)) return false;
+    if (record.fault.kind == FaultKind::kRouterLink) {
+      return Interval{record.interval.begin - kOverloadedQueueingMargin, record.interval.end + kTimerMargin}.overlaps(
+          sent);
+    }
     Interval stop = record.interval.widen(kQueueingMargin);
+    if (record.fault.kind == FaultKind::kSlowNode) {
+      return stop.overlaps(sent) && use != nullptr && use->end <= sent.end + kSlowNodeLossMax + convergence_time;
+    }
+    if (!record.fault.stops_packets()) return false;
     const Duration reaction_time = detection_time + kDetectionMargin + convergence_time;
     if (record.fault.kind == FaultKind::kUnknown) {
       // Only the router's reaction shows when a filter stopped, if it comes before the packet is evaluated.
@@ -83,6 +95,13 @@ bool History::is_sent_to_stopped_node(NodeId node, const Interval& sent) const {
       return false;
     stop.end = record.fault.kind == FaultKind::kKill ? reaction : std::min(stop.end, reaction);
     return stop.overlaps(sent);
+  });
+}
+
+bool History::is_router_reconnecting(const Interval& sent) const {
+  return std::ranges::any_of(faults, [&](const FaultRecord& record) {
+    const Instant end = record.interval.end + detection_time + kDetectionMargin + convergence_time;
+    return record.fault.kind == FaultKind::kRouterLink && sent.overlaps({record.interval.begin, end});
   });
 }
 
@@ -140,7 +159,7 @@ bool History::may_lack_quorum(const Interval& interval) const {
     const Fault& fault = record.fault;
     if (!impact.overlaps(interval) || fault.kind == FaultKind::kDisk) continue;
     const bool is_settled =
-        fault.kind != FaultKind::kUnknown && fault.kind != FaultKind::kDrain &&
+        (fault.kind == FaultKind::kKill || fault.kind == FaultKind::kPause || fault.is_link_fault()) &&
         Interval{record.interval.begin + record.injection_time + kFailoverTime + detection_time + convergence_time,
                  record.interval.end}
             .contains(interval);
@@ -232,17 +251,6 @@ bool History::has_real_pressure(const Interval& interval, JoinLimits limits) con
 
 bool History::is_near_stall(const Interval& interval) const { return stalls.overlaps(interval.widen(kRecoveryMargin)); }
 
-std::vector<Interval> History::merge_stalls() const {
-  std::vector<Interval> sorted = stalls.get_intervals();
-  std::ranges::sort(sorted, {}, &Interval::begin);
-  std::vector<Interval> merged;
-  for (const Interval& stall : sorted) {
-    if (merged.empty() || !merged.back().overlaps(stall)) merged.push_back(stall);
-    merged.back().end = std::max(merged.back().end, stall.end);
-  }
-  return merged;
-}
-
 Instant History::get_expiry_deadline(Instant last_packet, Duration idle_timeout, Instant now) const {
   Instant base = std::max(last_packet, timeouts_begin);
   for (const FaultRecord& record : faults) {
@@ -250,8 +258,8 @@ Instant History::get_expiry_deadline(Instant last_packet, Duration idle_timeout,
     if (record.interval.begin > now || kind == FaultKind::kDrain || kind == FaultKind::kDisk) continue;
     const bool has_ended = record.interval.end <= now;
     // A node with a faulty link can be lost again and again, and each time restarts the hold.
-    if (!has_ended && (record.fault.is_link_fault() || kind == FaultKind::kUnknown || may_lack_quorum({now, now})))
-      return kNever;
+    const bool may_recur = record.fault.is_link_fault() || kind == FaultKind::kUnknown || kind == FaultKind::kSlowNode;
+    if (!has_ended && (may_recur || may_lack_quorum({now, now}))) return kNever;
     base = std::max(base, record.interval.begin + kDetectionTime);
     if (has_ended) base = std::max(base, get_impact(record).end - kRecoveryMargin);
   }

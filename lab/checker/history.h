@@ -72,8 +72,11 @@ class History {
 
   /// Returns whether the router had stopped using `filter` when the packet was sent.
   bool is_out_of_use(NodeId filter, const Interval& sent) const;
-  /// Accepted limit 1: returns whether a packet was sent to a dead or paused node before the router could react.
+  /// Accepted limit 1: returns whether a packet was sent to a dead, paused, slow or disconnected node before the router
+  /// could react.
   bool is_sent_to_stopped_node(NodeId node, const Interval& sent) const;
+  /// Returns whether the router's link was down, or BFD had no time to come up since.
+  bool is_router_reconnecting(const Interval& sent) const;
   /// Returns whether every filter was stopped or rejoining, and not all of them by a drain.
   bool has_lost_all_filters(const Interval& interval) const;
   /// Returns the running nodes and the links, with each fault lasting until its nodes were ready again.
@@ -96,7 +99,7 @@ class History {
   }
   bool is_near_stall(const Interval& interval) const;
   /// Returns the stalls in order of time. Those that overlap, as when the whole machine freezes, count as one.
-  std::vector<Interval> merge_stalls() const;
+  std::vector<Interval> merge_stalls() const { return merge_intervals(stalls.get_intervals()); }
   /// Returns P5's bound on expiry, given the faults that began before `now`. It is kNever while one may hold expiry.
   Instant get_expiry_deadline(Instant last_packet, Duration idle_timeout, Instant now) const;
   /// Returns the highest rule version that `filter` had acknowledged or could have fetched at `time`, or 0.

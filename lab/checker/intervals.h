@@ -20,6 +20,17 @@ struct Interval {
   Interval widen(Duration margin) const { return {begin - margin, end + margin}; }
 };
 
+/// Returns `intervals` in order of time, with those that are at most `gap_max` apart joined.
+inline std::vector<Interval> merge_intervals(std::vector<Interval> intervals, Duration gap_max = {}) {
+  std::ranges::sort(intervals, {}, &Interval::begin);
+  std::vector<Interval> merged;
+  for (const Interval& interval : intervals) {
+    if (merged.empty() || interval.begin > merged.back().end + gap_max) merged.push_back(interval);
+    merged.back().end = std::max(merged.back().end, interval.end);
+  }
+  return merged;
+}
+
 /// The intervals during which one condition held, in order of time.
 class IntervalSet {
  public:

@@ -5,7 +5,7 @@ namespace seawall::lab {
 void Topology::add_fault(const Fault& fault) {
   if (fault.is_link_fault()) {
     link_faults_.push_back(&fault);
-  } else if (fault.kind != FaultKind::kDisk) {
+  } else if (fault.stops_nodes()) {
     for (const NodeId node : fault.nodes) running_nodes_.reset(node);
   }
 }

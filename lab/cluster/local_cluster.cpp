@@ -11,6 +11,8 @@
 #include "base/file.h"
 #include "base/file_descriptor.h"
 #include "io/socket_address.h"
+#include "lab/cluster/network_namespace.h"
+#include "lab/cluster/packet_loss.h"
 #include "lab/traffic/address_plan.h"
 
 namespace seawall::lab {
@@ -86,7 +88,11 @@ std::vector<unsigned> exclude_other_workers(std::vector<unsigned> cores, const N
 ClusterConfig create_cluster(const Scenario& scenario, const ClusterDirectory& directory) {
   const ClusterSettings& settings = scenario.cluster;
   const LinkType link_type = scenario.traffic.link_type;
-  if (link_type != LinkType::kLoopback) VethNetwork::enter_namespace(directory.root.parent_path());
+  const bool has_link_loss = scenario.has_fault(FaultType::kLinkLoss);
+  if (link_type != LinkType::kLoopback || has_link_loss || scenario.has_fault(FaultType::kRouterLink)) {
+    enter_network_namespace(directory.root.parent_path() / "network.log");
+  }
+  if (has_link_loss) PacketLoss::prepare_loopback(directory.root.parent_path());
   run_init(settings, directory);
   ClusterConfig config = load_cluster_config(directory.get_config_path());
   config.max_sessions = settings.max_sessions;

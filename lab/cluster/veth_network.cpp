@@ -5,7 +5,7 @@
 #include <sys/resource.h>
 #include <fstream>
 #include "base/error.h"
-#include "lab/cluster/child_process.h"
+#include "lab/cluster/network_namespace.h"
 #include "lab/traffic/veth_sender.h"
 
 namespace seawall::lab {
@@ -14,16 +14,6 @@ namespace {
 constexpr uint32_t kRouterAddress = 0xc000'0201;  // 192.0.2.1
 /// Like an interrupt, a NAPI thread must run ahead of the worker that it feeds.
 constexpr int kNapiNiceValue = -15;
-
-void run_script(const std::string& script, const std::filesystem::path& work_directory) {
-  const std::filesystem::path log_path = work_directory / "network.log";
-  // sysfs shows the interfaces of the namespace that mounted it.
-  ChildProcess shell({.arguments = {"/usr/bin/unshare", "--mount", "sh", "-ec", "mount -t sysfs sysfs /sys\n" + script},
-                      .log_path = log_path});
-  if (shell.wait_for_exit(std::chrono::minutes(1)) != 0) {
-    throw Error("cannot create the veth pairs, which needs iproute2 and ethtool: {}", read_last_lines(log_path, 1));
-  }
-}
 
 /// veth uses NAPI if the receiver has GRO and the sender has no TSO. Its ring has only 256 entries, so a qdisc holds
 /// the rest of a batch.
@@ -60,11 +50,6 @@ void configure_napi_thread(pid_t pid, std::span<const unsigned> cores) {
 
 }  // namespace
 
-void VethNetwork::enter_namespace(const std::filesystem::path& work_directory) {
-  if (unshare(CLONE_NEWNET) != 0) throw_system_error("cannot create a network namespace; cluster.links needs root");
-  run_script("ip link set lo up", work_directory);
-}
-
 void VethNetwork::assign_addresses(LinkType link_type, ClusterConfig& config) {
   config.routers.front().address = config.next_hop.address = Address::from_ipv4(kRouterAddress);
   for (NodeConfig& node : config.nodes) {
@@ -93,7 +78,7 @@ ip address add {}/32 dev lo
     script += fmt::format("ip address add {1}/32 dev {0}\nip neighbour add {2} lladdr {3:02x} dev {0}\n", name,
                           to_string(node.packet_address.address), router, fmt::join(kVethMacAddress, ":"));
   }
-  run_script(script, work_directory);
+  run_network_script(script, work_directory / "network.log");
 
   for (const NodeConfig& node : config.nodes) {
     for (const pid_t pid : find_napi_threads(get_lab_interface_name(node.id)))

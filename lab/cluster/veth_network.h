@@ -17,9 +17,6 @@ namespace seawall::lab {
 /// loopback.
 class VethNetwork {
  public:
-  /// Moves the calling thread, and so every thread and process that it starts, to a network namespace with no route
-  /// out.
-  static void enter_namespace(const std::filesystem::path& work_directory);
   /// Gives the router, the next hop and the nodes their addresses on the pairs.
   static void assign_addresses(LinkType link_type, ClusterConfig& config);
 

@@ -39,6 +39,8 @@ Json to_json(const Delivery& delivery) {
 
 void add_classes(const Scenario& scenario, const TrafficResults& traffic, Json& report) {
   report["join_time_ms"] = to_json(traffic.all_classes.join_time_ms);
+  report["handshake_session_fraction"] =
+      divide_counts(traffic.all_classes.counts.joins.success_count, traffic.all_classes.counts.connected_count);
   report["before_session"] = to_json(traffic.all_classes.counts.before_session);
   report["in_session"] = to_json(traffic.all_classes.counts.in_session);
   report["classes"] = Json::object();
@@ -115,6 +117,22 @@ void add_traffic(const TrafficResults& traffic, Json& report) {
     report["join_success_fraction"][name] = divide_counts(counts.success_count, counts.attempt_count);
     report["join_attempts"][name] = counts.attempt_count;
   }
+}
+
+void add_availability(const TrafficResults& traffic, Json& report) {
+  Duration total{};
+  Duration longest{};
+  for (const Interval& period : traffic.loss_periods) {
+    total += period.end - period.begin;
+    longest = std::max(longest, period.end - period.begin);
+  }
+  const std::optional<FilterUse>& use = traffic.filter_use;
+  report["loss_periods"] = {{"count", traffic.loss_periods.size()},
+                            {"longest_ms", to_milliseconds(longest)},
+                            {"total_ms", to_milliseconds(total)}};
+  report["filters_in_use"] = {{"fraction_min", use ? Json(use->fraction_min) : Json()},
+                              {"longest_shortage_ms", use ? Json(to_milliseconds(use->longest_shortage)) : Json()},
+                              {"removal_count", use ? Json(use->removal_count) : Json()}};
 }
 
 /// Returns null if no node of `role` was measured.
@@ -310,6 +328,7 @@ Json build_report(const Scenario& scenario, const RunRecord& record) {
                  {"is_batched", record.config.use_offloads}};
   add_checks(record.traffic.findings, report);
   add_traffic(record.traffic, report);
+  add_availability(record.traffic, report);
   add_classes(scenario, record.traffic, report);
   add_costs(record, report);
   add_history(scenario, record, report);

@@ -8,6 +8,8 @@
 #include "base/error.h"
 #include "io/clock.h"
 #include "lab/checker/history.h"
+#include "lab/cluster/cpu_limiter.h"
+#include "lab/cluster/packet_loss.h"
 #include "lab/scenario/node_selector.h"
 
 namespace seawall::lab {
@@ -62,6 +64,10 @@ bool FaultInjector::inject_fault(const FaultAction& fault, std::mt19937_64& rand
     has_effect = pause_nodes(fault, nodes);
   } else if (fault.type == FaultType::kExternal) {
     has_effect = declare_external_fault(fault, nodes);
+  } else if (fault.type == FaultType::kCpuLimit) {
+    has_effect = limit_cpu(fault, nodes);
+  } else if (fault.type == FaultType::kLinkLoss || fault.type == FaultType::kRouterLink) {
+    has_effect = drop_packets(fault, nodes);
   } else if (is_link_fault) {
     has_effect = impair_links(fault, nodes, peers);
   } else {
@@ -78,7 +84,9 @@ std::string FaultInjector::describe_fault(const FaultAction& fault, const NodeLi
                                           const NodeList& peers) const {
   const std::string_view kind = format_enum(fault.type, kFaultTypeNames);
   std::string text = fault.name == kind ? "" : fault.name + ": ";
-  text += fmt::format("{} {}", kind, format_node_names(context_.config, nodes));
+  text += kind;
+  if (nodes.size() < context_.config.nodes.size()) text += " " + format_node_names(context_.config, nodes);
+  if (nodes.size() == context_.config.nodes.size()) text += " at all nodes";
   if (!fault.peers.empty()) text += " with " + format_node_names(context_.config, peers);
   if (fault.duration > Duration{}) text += fmt::format(" for {:.3g} s", to_seconds(*fault.duration));
   if (fault.direction != LinkDirection::kBoth)
@@ -86,6 +94,8 @@ std::string FaultInjector::describe_fault(const FaultAction& fault, const NodeLi
   if (fault.disk != DiskState::kIntact) text += fmt::format(", {} disk", format_enum(fault.disk, kDiskStateNames));
   if (fault.latency > Duration{}) text += fmt::format(", latency {:.0f} ms", to_seconds(fault.latency) * 1000);
   if (fault.bytes_per_second > 0) text += fmt::format(", {:.0f} bytes/s", fault.bytes_per_second);
+  if (fault.type == FaultType::kCpuLimit) text += fmt::format(", {:g}% of the time", 100 * fault.cpu_fraction);
+  if (fault.type == FaultType::kLinkLoss) text += fmt::format(", {:g}% loss", 100 * fault.loss_fraction);
   if (fault.type == FaultType::kClockDrift) text += fmt::format(", rate {:.3g}", fault.clock_rate);
   if (fault.type == FaultType::kClockStep) text += fmt::format(" by {:+.0f} s", to_seconds(fault.clock_step));
   if (fault.type == FaultType::kUpgrade) text += fault.build == Build::kNew ? " to the new build" : " to the old build";
@@ -190,6 +200,34 @@ bool FaultInjector::pause_nodes(const FaultAction& fault, const NodeList& nodes)
     for (const NodeId node : nodes) context_.local_cluster->get_node(node).send_signal(is_active ? SIGSTOP : SIGCONT);
   });
   return has_effect;
+}
+
+bool FaultInjector::limit_cpu(const FaultAction& fault, const NodeList& nodes) const {
+  const auto locks = lock_nodes(nodes);
+  std::atomic<bool> has_effect = false;
+  const auto send_signal = [&](int signal_number) {
+    for (const NodeId id : nodes) {
+      NodeProcess& node = context_.local_cluster->get_node(id);
+      if (!has_effect) has_effect = is_process_stopped(node.get_pid());
+      node.send_signal(signal_number);
+    }
+  };
+  std::optional<CpuLimiter> limiter;
+  hold_fault(fault, Fault{FaultKind::kSlowNode, nodes}, [&](bool is_active) {
+    limiter.reset();
+    if (is_active) limiter.emplace(fault.cpu_fraction, fault.cpu_period, send_signal);
+  });
+  return has_effect;
+}
+
+bool FaultInjector::drop_packets(const FaultAction& fault, const NodeList& nodes) const {
+  const bool is_router = fault.type == FaultType::kRouterLink;
+  const PacketLoss loss(context_.config, is_router ? LossScope::kRouterLink : LossScope::kNodeLinks,
+                        fault.loss_fraction, context_.work_directory);
+  hold_fault(fault, Fault{is_router ? FaultKind::kRouterLink : FaultKind::kLinkLoss, nodes}, [&](bool is_active) {
+    if (is_active) loss.start_dropping(fault.duration.value_or(timeline_end_ - read_clock()));
+  });
+  return loss.has_dropped_packets();
 }
 
 bool FaultInjector::impair_links(const FaultAction& fault, const NodeList& nodes, const NodeList& peers) const {

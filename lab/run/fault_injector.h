@@ -24,6 +24,8 @@ class FaultInjector {
   // These return whether the fault had an effect.
   bool declare_external_fault(const FaultAction& fault, const NodeList& nodes) const;
   bool pause_nodes(const FaultAction& fault, const NodeList& nodes) const;
+  bool limit_cpu(const FaultAction& fault, const NodeList& nodes) const;
+  bool drop_packets(const FaultAction& fault, const NodeList& nodes) const;
   bool impair_links(const FaultAction& fault, const NodeList& nodes, const NodeList& peers) const;
   bool impair_machines(const FaultAction& fault, const NodeList& nodes) const;
   /// Calls `set_active(true)`, waits for the fault's duration and calls `set_active(false)`.

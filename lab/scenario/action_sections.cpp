@@ -39,9 +39,12 @@ class ActionReader {
   FaultAction read_fault(const Section& section) const {
     FaultAction fault{.type = section.table.get_enum("kind", kFaultTypeNames), .trigger = read_trigger(section)};
     fault.name = section.table.get_string("name", format_enum(fault.type, kFaultTypeNames));
-    section.table.require("nodes");
-    fault.nodes = read_selectors(section, "nodes");
-    if (fault.nodes.empty()) section.table.require("nodes").fail("name at least one node");
+    if (fault.type == FaultType::kLinkLoss || fault.type == FaultType::kRouterLink) {
+      fault.nodes = {"all"};
+    } else {
+      fault.nodes = read_selectors(section, "nodes");
+      if (fault.nodes.empty()) section.table.require("nodes").fail("name at least one node");
+    }
     if (fault.type == FaultType::kClockStep) {
       fault.clock_step =
           std::chrono::seconds(section.table.require("step_seconds").as_integer(-1'000'000'000, 1'000'000'000));
@@ -103,6 +106,13 @@ class ActionReader {
       case FaultType::kClockDrift:
         fault.clock_rate = section.table.get_number("rate", 0.1, 10);
         break;
+      case FaultType::kCpuLimit:
+        fault.cpu_fraction = section.table.get_number("cpu_fraction", 0.01, 0.99);
+        fault.cpu_period = section.table.get_duration("period", 1ms, 1s, fault.cpu_period);
+        break;
+      case FaultType::kLinkLoss:
+        fault.loss_fraction = section.table.get_number("loss_fraction", 1e-6, 1);
+        break;
       default:
         break;
     }
@@ -121,10 +131,10 @@ void read_chaos(const Section& section, const ClusterSettings& cluster, ChaosSet
   section.read("at", chaos.start);
   section.read("gap_max", chaos.gap_max);
   section.read("fault_duration_max", chaos.fault_duration_max, 100ms);
-  const auto injectable = std::span(kFaultTypeNames).first(kFaultTypeNames.size() - 1);
-  for (const TomlValue& kind : section.table.get_list("kinds")) chaos.types.push_back(kind.as_enum(injectable));
+  for (const TomlValue& kind : section.table.get_list("kinds"))
+    chaos.types.push_back(kind.as_enum(kRandomFaultTypeNames));
   if (chaos.types.empty()) {
-    for (const auto& entry : injectable) chaos.types.push_back(entry.value);
+    for (const auto& entry : kRandomFaultTypeNames) chaos.types.push_back(entry.value);
   }
 }
 
@@ -142,6 +152,9 @@ void read_actions(const Section& root, const std::vector<NodeConfig>& nodes, boo
     scenario.faults.push_back(reader.read_fault(entry));
     if (is_external && scenario.faults.back().type != FaultType::kExternal) {
       entry.table.require("kind").fail(kExternalProblem);
+    }
+    if (scenario.traffic.link_type == LinkType::kXdp && scenario.faults.back().type == FaultType::kRouterLink) {
+      entry.table.require("kind").fail(R"(AF_XDP bypasses this fault; set cluster.links to "loopback" or "veth")");
     }
   }
   if (const auto chaos = root.table.find("chaos")) {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -118,6 +119,9 @@ enum class FaultType : uint8_t {
   kSlowLink,
   kClockDrift,
   kClockStep,
+  kCpuLimit,
+  kLinkLoss,
+  kRouterLink,
   kExternal,  ///< A period in which something other than the lab may inject any fault.
 };
 
@@ -132,8 +136,15 @@ inline constexpr auto kFaultTypeNames = std::to_array<EnumName<FaultType>>({
     {"slow_link", FaultType::kSlowLink},
     {"clock_drift", FaultType::kClockDrift},
     {"clock_step", FaultType::kClockStep},
+    {"cpu_limit", FaultType::kCpuLimit},
+    {"link_loss", FaultType::kLinkLoss},
+    {"router_link", FaultType::kRouterLink},
     {"external", FaultType::kExternal},
 });
+
+/// The kinds that [chaos] can draw.
+inline constexpr auto kRandomFaultTypeNames =
+    std::span(kFaultTypeNames).first(static_cast<size_t>(FaultType::kCpuLimit));
 
 enum class DiskState : uint8_t { kIntact, kOld, kEmpty };
 
@@ -166,6 +177,9 @@ struct FaultAction {
   double bytes_per_second = 0;
   double clock_rate = 1;
   Duration clock_step{};
+  double cpu_fraction = 1;
+  Duration cpu_period = std::chrono::milliseconds(10);
+  double loss_fraction = 1;
   bool needs_effect = true;  ///< The run is invalid unless the fault is seen to act.
 };
 

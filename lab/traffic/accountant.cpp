@@ -103,6 +103,7 @@ void Accountant::retire_records() {
 }
 
 void Accountant::record_loss(const PacketRecord& record, Loss loss) {
+  if (loss == Loss::kDropped || loss == Loss::kFailover) context_.statistics.add_loss(record.sent);
   if (loss == Loss::kUnattributed) {
     context_.count(Counter::kUnattributedLost);
   } else if (record.purpose == Purpose::kData) {

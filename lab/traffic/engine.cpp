@@ -114,6 +114,7 @@ TrafficResults Engine::finish() {
   TrafficResults results = summarize_run(site.settings, site.attacks, statistics, duration);
   results.session_count = monitor.get_peak_session_count();
   results.filter_withdrawal_count = withdrawal_count;
+  if (duration > Duration::zero()) results.filter_use = measure_filter_use({end - duration, end}, *history);
   for (const Interval& stall : history->merge_stalls()) results.stalls.push_back(stall.end - stall.begin);
   return results;
 }

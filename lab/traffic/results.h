@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "config/cluster_config.h"
+#include "lab/checker/filter_use.h"
 #include "lab/checker/findings.h"
 
 namespace seawall::lab {
@@ -154,6 +155,8 @@ struct TrafficResults {
   ClassResults all_classes;
   uint64_t challenge_count = 0;          ///< SYN challenges that reached a player.
   uint64_t filter_withdrawal_count = 0;  ///< Times that a filter left `ready` without a fault of its own.
+  std::optional<FilterUse> filter_use;   ///< During the timeline.
+  std::vector<Interval> loss_periods;    ///< See Statistics.
   uint64_t lab_socket_drop_count = 0;    ///< At the lab's own receive sockets.
   double lab_cpu_seconds = 0;
   std::vector<Duration> stalls;  ///< Of a CPU or of the lab's router.

@@ -4,6 +4,11 @@
 #include <bit>
 
 namespace seawall::lab {
+namespace {
+
+constexpr Duration kLossSpacingMax = std::chrono::milliseconds(100);
+
+}  // namespace
 
 void Histogram::add(Duration value) {
   const auto microseconds =
@@ -47,6 +52,12 @@ void Counters::merge(const Counters& other) {
   std::ranges::transform(values_, other.values_, values_.begin(), std::plus());
 }
 
+void Statistics::add_loss(Instant sent) {
+  const Interval loss{sent, sent + std::chrono::milliseconds(1)};
+  if (loss_periods.empty() || !loss_periods.back().widen(kLossSpacingMax).overlaps(loss)) loss_periods.push_back(loss);
+  loss_periods.back() = {std::min(loss_periods.back().begin, loss.begin), std::max(loss_periods.back().end, loss.end)};
+}
+
 void Statistics::add_slow_join(const SlowJoin& join) {
   constexpr size_t kSlowJoinCountMax = 100;
   slow_joins.insert(std::ranges::upper_bound(slow_joins, join.last_filter, std::greater(), &SlowJoin::last_filter),
@@ -73,6 +84,8 @@ void Statistics::merge(const Statistics& other) {
   ramp_propagation.merge(other.ramp_propagation);
   for (const SlowJoin& join : other.slow_joins) add_slow_join(join);
   added_delay.merge(other.added_delay);
+  loss_periods.insert(loss_periods.end(), other.loss_periods.begin(), other.loss_periods.end());
+  loss_periods = merge_intervals(std::move(loss_periods), kLossSpacingMax);
   std::ranges::transform(attack_flow_counts, other.attack_flow_counts, attack_flow_counts.begin(), std::plus());
   longest_establishment_pause = std::max(longest_establishment_pause, other.longest_establishment_pause);
   cpu_time += other.cpu_time;

@@ -89,6 +89,8 @@ struct Statistics {
   Histogram ramp_propagation;
   std::vector<SlowJoin> slow_joins;  ///< The slowest, in descending order.
   Histogram added_delay;
+  /// When the lost packets and probes of established sessions were sent. Losses up to 100 ms apart are one period.
+  std::vector<Interval> loss_periods;
   std::array<uint64_t, 256> attack_flow_counts{};  ///< By phase.
   std::vector<uint64_t> impaired_copy_counts;      ///< By mirror impairment.
   std::map<int64_t, Duration> skipped_times;       ///< The load that Pacer gave up, by second of the timeline.
@@ -98,6 +100,7 @@ struct Statistics {
   uint64_t ramp_remaining_count = 0;
 
   uint64_t get_timeline_count(Counter counter) const { return counters[counter] - setup_counters[counter]; }
+  void add_loss(Instant sent);
   void add_slow_join(const SlowJoin& join);
   void merge(const Statistics& other);
 };

@@ -63,6 +63,7 @@ void set_player_results(const Statistics& statistics, TrafficResults& results) {
   results.ramp_propagation_ms = statistics.ramp_propagation.get_distribution();
   results.slow_joins = statistics.slow_joins;
   results.added_delay_ms = statistics.added_delay.get_distribution();
+  results.loss_periods = statistics.loss_periods;
   results.joins = statistics.joins;
   ClassStatistics total;
   for (const ClassStatistics& entry : statistics.classes) {

@@ -226,6 +226,7 @@ def test_reports_are_written_through_a_symbolic_link_and_into_a_pipe(tmp_path: P
 def test_event_that_never_occurs_invalidates_the_run(tmp_path: Path) -> None:
     report = run_lab(tmp_path, QUIET_SCENARIO + '[[push]]\non = "node_stopped"\n', expected_outcome="invalid")
     assert "did not occur" in report["invalid_reasons"][0]
+    assert list(tmp_path.glob("seawall-lab-*/cluster/run/filter-1.log"))
 
 
 def test_fault_without_effect_invalidates_the_run(tmp_path: Path) -> None:

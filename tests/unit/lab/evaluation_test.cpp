@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "lab/checker/budget_check.h"
-
 #include "lab/checker/backlog_log.h"
+#include "lab/checker/budget_check.h"
+#include "lab/checker/filter_use.h"
 
 namespace seawall::lab {
 namespace {
@@ -206,6 +206,50 @@ TEST_F(EvaluationTest, AnExternalFaultExcusesOnlyTheTimeBeforeAWithdrawal) {
   set_ready(kFilter, false, 20s);
   EXPECT_EQ(lose_packet(1s, 19950ms), Loss::kFailover);
   EXPECT_EQ(lose_packet(1s, 15s), Loss::kDropped);
+}
+
+TEST_F(EvaluationTest, ASlowFilterIsExcusedOnlyJustBeforeItWithdraws) {
+  add_fault(FaultKind::kSlowNode, kFilter, 10s, 20s);
+  EXPECT_EQ(lose_packet(1s, 11s), Loss::kDropped);
+  set_ready(kFilter, false, 12s);
+  EXPECT_EQ(lose_packet(1s, 11850ms), Loss::kDropped);
+  EXPECT_EQ(lose_packet(1s, 11950ms), Loss::kFailover);
+  EXPECT_EQ(evaluate_withdrawals({at(0s), at(30s)}, history_, findings_), 0);
+  expect_violations(Promise::kP1, 2);
+}
+
+TEST_F(EvaluationTest, AnInterruptionOfTheRoutersLinkExcusesAMissingRouteOnlyUntilBfdCanBeUp) {
+  history_.faults.push_back({{FaultKind::kRouterLink, {0, 1, 2, 3, 4, 5, 6}}, {at(10s), at(10070ms)}});
+  EXPECT_EQ(lose_packet(1s, 10030ms), Loss::kFailover);
+  EXPECT_EQ(lose_packet(1s, 10100ms), Loss::kDropped);
+  for (const auto& [sent, expected] : {std::pair{10100ms, Loss::kFailover}, {10200ms, Loss::kDropped}}) {
+    PacketRecord record = make_record(Purpose::kData, sent, 0);
+    record.filter = kNoRoute;
+    EXPECT_EQ(evaluate_record(record), expected);
+  }
+  expect_violations(Promise::kP1, 2);
+}
+
+TEST_F(EvaluationTest, LossBetweenTheNodesExcusesNoDroppedPacket) {
+  history_.faults.push_back({{FaultKind::kLinkLoss, {0, 1, 2, 3, 4, 5, 6}}, {at(10s), at(20s)}});
+  for (NodeId filter = 3; filter < 7; ++filter) history_.nodes[filter].ready.set(false, at(12s));
+  EXPECT_EQ(lose_packet(13s, 14s), Loss::kDropped);
+  EXPECT_EQ(evaluate_withdrawals({at(0s), at(30s)}, history_, findings_), 4);
+  expect_violations(Promise::kP1, 1);
+}
+
+TEST_F(EvaluationTest, MeasuresTheFiltersInUse) {
+  set_ready(kFilter, false, 10s);
+  set_ready(kOtherFilter, false, 11s);
+  set_ready(5, false, 12s);
+  set_ready(5, true, 13s);
+  set_ready(kFilter, true, 14s);
+  const FilterUse use = measure_filter_use({at(1s), at(30s)}, history_);
+  EXPECT_EQ(use.fraction_min, 0.25);
+  EXPECT_EQ(use.longest_shortage, 3s);
+  EXPECT_EQ(use.removal_count, 3);
+  EXPECT_EQ(measure_filter_use({at(1s), at(11500ms)}, history_).longest_shortage, 500ms);
+  EXPECT_EQ(measure_filter_use({at(1s), at(9s)}, history_).fraction_min, 1);
 }
 
 TEST_F(EvaluationTest, ARestartedFilterWithoutAQuorumMustHaveTheSessionsFromItsFirstPacket) {

@@ -11,8 +11,11 @@
 #include "base/time.h"
 #include "io/socket_address.h"
 #include "lab/cluster/child_process.h"
+#include "lab/cluster/cpu_limiter.h"
 #include "lab/cluster/fault_control.h"
 #include "lab/cluster/link_proxy.h"
+#include "lab/cluster/network_namespace.h"
+#include "lab/cluster/packet_loss.h"
 #include "temporary_directory.h"
 
 namespace seawall::lab {
@@ -92,6 +95,43 @@ TEST_F(FaultInjectionTest, FullDiskRefusesWritesUntilItEnds) {
 TEST_F(FaultInjectionTest, SlowDiskDelaysSync) {
   control_.set_disk_delay(200ms);
   EXPECT_GE(std::stod(run_python("start = time.monotonic(); os.fdatasync(1); print(time.monotonic() - start)")), 0.2);
+}
+
+TEST_F(FaultInjectionTest, CpuLimitLeavesABusyProcessItsFraction) {
+  ChildProcess process(
+      {.arguments = {"/bin/sh", "-c", "while :; do :; done"}, .log_path = directory_.get_path() / "log"});
+  const CpuLimiter limiter(0.1, 10ms, [&](int signal_number) { process.send_signal(signal_number); });
+  const auto begin = std::chrono::steady_clock::now();
+  while (process.get_usage().cpu_seconds < 0.05) ASSERT_FALSE(process.wait_for_exit(10ms));
+  EXPECT_GT(std::chrono::steady_clock::now() - begin, 200ms);
+}
+
+TEST_F(FaultInjectionTest, PacketLossDropsItsFractionOnlyInItsScope) {
+  if (geteuid() != 0) GTEST_SKIP() << "a network namespace needs root";
+  std::jthread([&] {
+    enter_network_namespace(directory_.get_path() / "network.log");
+    const ClusterConfig config = make_loopback_cluster(3, 1, 20'000);
+    const auto count_received = [&](const Endpoint& endpoint) {
+      return std::stoi(run_python(fmt::format(R"(
+import select
+receiver = socket.socket(type=socket.SOCK_DGRAM)
+receiver.bind(("127.0.0.1", {}))
+count = 0
+for _ in range(1000):
+    receiver.sendto(b"x", receiver.getsockname())
+    if select.select([receiver], [], [], 0)[0]:
+        count += len(receiver.recv(1))
+print(count))",
+                                              endpoint.port)));
+    };
+    const PacketLoss loss(config, LossScope::kNodeLinks, 0.25, directory_.get_path());
+    EXPECT_EQ(count_received(config.nodes[0].summary_address), 1000);
+    loss.start_dropping(60s);
+    EXPECT_EQ(count_received(config.nodes[0].packet_address), 1000);
+    EXPECT_FALSE(loss.has_dropped_packets());
+    EXPECT_NEAR(count_received(config.nodes[0].summary_address), 750, 80);
+    EXPECT_TRUE(loss.has_dropped_packets());
+  }).join();
 }
 
 TEST_F(FaultInjectionTest, CutLinkHoldsConnectionsAndDropsSummaries) {

@@ -170,7 +170,7 @@ TEST(ChaosTest, DrawsEveryInjectableKindAndRepeatsWithItsSeed) {
     EXPECT_EQ(fault.duration, draw_fault(scenario.chaos, second).duration);
     types.insert(fault.type);
   }
-  EXPECT_EQ(types.size(), kFaultTypeNames.size() - 1);
+  EXPECT_EQ(types.size(), 10);
   EXPECT_FALSE(types.contains(FaultType::kExternal));
 }
 
