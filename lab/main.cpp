@@ -14,8 +14,8 @@
 #include "lab/report/html.h"
 #include "lab/report/report.h"
 #include "lab/report/text.h"
-#include "lab/traffic/flow_space.h"
-#include "lab/traffic/validation.h"
+#include "lab/traffic/model/validation.h"
+#include "lab/traffic/packets/flow_space.h"
 
 namespace seawall::lab {
 namespace {

@@ -13,7 +13,7 @@
 #include "io/socket_address.h"
 #include "lab/cluster/network_namespace.h"
 #include "lab/cluster/packet_loss.h"
-#include "lab/traffic/address_plan.h"
+#include "lab/traffic/model/address_plan.h"
 
 namespace seawall::lab {
 namespace {

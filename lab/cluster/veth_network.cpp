@@ -6,7 +6,7 @@
 #include <fstream>
 #include "base/error.h"
 #include "lab/cluster/network_namespace.h"
-#include "lab/traffic/veth_sender.h"
+#include "lab/traffic/network/veth_sender.h"
 
 namespace seawall::lab {
 namespace {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "lab/scenario/scenario.h"
-#include "lab/traffic/pacing.h"
+#include "lab/traffic/model/pacing.h"
 
 namespace seawall::lab {
 

@@ -8,7 +8,7 @@
 #include "base/file.h"
 #include "lab/checker/fault.h"
 #include "lab/cluster/child_process.h"
-#include "lab/traffic/address_plan.h"
+#include "lab/traffic/model/address_plan.h"
 
 namespace seawall::lab {
 namespace {

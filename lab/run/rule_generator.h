@@ -8,8 +8,8 @@
 
 namespace seawall::lab {
 
-/// Writes rule files as an operator would: TOML with a prefix list beside it. They meet lab/traffic/address_plan.h
-/// and differ only in their version, their marker port and their mode.
+/// Writes rule files as an operator would: TOML with a prefix list beside it. They meet
+/// lab/traffic/model/address_plan.h and differ only in their version, their marker port and their mode.
 class RuleGenerator {
  public:
   /// Writes the prefix list into `directory`.

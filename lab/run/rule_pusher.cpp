@@ -9,7 +9,7 @@
 #include "base/error.h"
 #include "base/file.h"
 #include "io/clock.h"
-#include "lab/traffic/address_plan.h"
+#include "lab/traffic/model/address_plan.h"
 #include "rules/formats/parser.h"
 
 namespace seawall::lab {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "lab/run/node_monitor.h"
-#include "lab/traffic/results.h"
+#include "lab/traffic/results/results.h"
 
 namespace seawall::lab {
 

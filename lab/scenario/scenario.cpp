@@ -6,7 +6,7 @@
 #include <limits>
 
 #include "lab/scenario/section.h"
-#include "lab/traffic/address_plan.h"
+#include "lab/traffic/model/address_plan.h"
 #include "rules/model/spec.h"
 
 namespace seawall::lab {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "config/text_input.h"
-#include "lab/traffic/settings.h"
+#include "lab/traffic/model/settings.h"
 #include "rules/model/limits.h"
 
 // The content of a scenario file. docs/scenarios.md describes each key.

@@ -3,9 +3,9 @@
 #include <future>
 
 #include "io/thread/thread_priority.h"
-#include "lab/traffic/monitor.h"
+#include "lab/traffic/results/summary.h"
 #include "lab/traffic/shard.h"
-#include "lab/traffic/summary.h"
+#include "lab/traffic/site/monitor.h"
 
 namespace seawall::lab {
 

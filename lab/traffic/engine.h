@@ -4,8 +4,8 @@
 
 #include "config/cluster_config.h"
 #include "lab/checker/checker.h"
-#include "lab/traffic/results.h"
-#include "lab/traffic/settings.h"
+#include "lab/traffic/model/settings.h"
+#include "lab/traffic/results/results.h"
 
 namespace seawall::lab {
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "io/datagram/datagram_port.h"
-#include "lab/traffic/attacker.h"
+#include "lab/traffic/attacks/attacker.h"
 
 namespace seawall::lab {
 

@@ -2,10 +2,10 @@
 
 #include <stop_token>
 
-#include "lab/traffic/accountant.h"
-#include "lab/traffic/departures.h"
+#include "lab/traffic/players/accountant.h"
+#include "lab/traffic/players/departures.h"
+#include "lab/traffic/players/streams.h"
 #include "lab/traffic/receiver.h"
-#include "lab/traffic/streams.h"
 
 namespace seawall::lab {
 

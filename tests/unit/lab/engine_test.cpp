@@ -4,9 +4,9 @@
 
 #include <gmock/gmock.h>
 
-#include "lab/traffic/server_load.h"
-#include "lab/traffic/summary.h"
-#include "lab/traffic/validation.h"
+#include "lab/traffic/model/validation.h"
+#include "lab/traffic/results/summary.h"
+#include "lab/traffic/site/server_load.h"
 #include "model_cluster.h"
 
 namespace seawall::lab {

@@ -1,8 +1,8 @@
-#include "lab/traffic/flood_writer.h"
+#include "lab/traffic/attacks/flood_writer.h"
 
 #include <gtest/gtest.h>
 
-#include "lab/traffic/validation.h"
+#include "lab/traffic/model/validation.h"
 
 namespace seawall::lab {
 namespace {

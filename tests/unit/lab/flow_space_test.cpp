@@ -1,11 +1,11 @@
-#include "lab/traffic/flow_space.h"
+#include "lab/traffic/packets/flow_space.h"
 
 #include <gtest/gtest.h>
 
 #include <map>
 #include <set>
 
-#include "lab/traffic/validation.h"
+#include "lab/traffic/model/validation.h"
 
 namespace seawall::lab {
 namespace {

@@ -1,8 +1,8 @@
-#include "lab/traffic/frame.h"
+#include "lab/traffic/packets/frame.h"
 
 #include <gtest/gtest.h>
 
-#include "lab/traffic/address_plan.h"
+#include "lab/traffic/model/address_plan.h"
 #include "packet/checksum.h"
 #include "packet/parser.h"
 

@@ -1,4 +1,4 @@
-#include "lab/traffic/join_log.h"
+#include "lab/traffic/results/join_log.h"
 #include <gtest/gtest.h>
 
 namespace seawall::lab {

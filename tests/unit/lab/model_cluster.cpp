@@ -4,7 +4,7 @@
 #include "io/datagram/datagram_udp.h"
 #include "io/thread/thread_priority.h"
 #include "lab/checker/fault.h"
-#include "lab/traffic/address_plan.h"
+#include "lab/traffic/model/address_plan.h"
 #include "packet/builder.h"
 #include "packet/parser.h"
 

@@ -1,4 +1,4 @@
-#include "lab/traffic/node_sender.h"
+#include "lab/traffic/network/node_sender.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "lab/traffic/pacing.h"
+#include "lab/traffic/model/pacing.h"
 
 #include <gmock/gmock.h>
 

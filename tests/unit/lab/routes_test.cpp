@@ -1,4 +1,4 @@
-#include "lab/traffic/routes.h"
+#include "lab/traffic/router/routes.h"
 
 #include <gtest/gtest.h>
 

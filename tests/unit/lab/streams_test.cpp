@@ -1,4 +1,4 @@
-#include "lab/traffic/streams.h"
+#include "lab/traffic/players/streams.h"
 
 #include <gtest/gtest.h>
 

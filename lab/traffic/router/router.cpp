@@ -1,0 +1,96 @@
+#include "lab/traffic/router/router.h"
+
+#include "io/clock.h"
+
+namespace seawall::lab {
+
+Router::Router(const TrafficSettings& settings, const ClusterConfig& cluster, Checker& checker)
+    : settings_(settings.router),
+      checker_(checker),
+      builder_(settings.router, cluster),
+      routes_(std::make_shared<Routes>(builder_.build_routes({}, mix_bits(settings.seed)))),
+      convergence_thread_([this](const std::stop_token& stop) { run_convergence(stop); }),
+      transport_({make_bfd_endpoint(cluster)}, {cluster.bfd_interval, static_cast<uint8_t>(cluster.bfd_multiplier)}) {
+  checker.update_history([&](History& history) { history.convergence_time = settings_.convergence_time; });
+}
+
+BfdEndpoint Router::make_bfd_endpoint(const ClusterConfig& cluster) {
+  BfdEndpoint endpoint{.local_address = cluster.routers.front().bfd_address};
+  std::vector<NodeId> ids;
+  for (const NodeConfig& node : cluster.nodes) {
+    endpoint.peer_addresses.push_back(node.bfd_ready_address);
+    endpoint.peer_addresses.push_back(node.bfd_usable_address);
+    ids.push_back(node.id);
+  }
+  // A node declares the session down when the router is silent for the detection time, less one interval of phase.
+  endpoint.is_healthy = [this, stall_min = cluster.bfd_interval * std::max(cluster.bfd_multiplier - 1, 1U)] {
+    detect_stall(stall_min);
+    return true;
+  };
+  endpoint.on_session_change = [this, ids](size_t peer_index, bool is_up) {
+    record_session_change(ids[peer_index / 2], peer_index % 2 == 0, is_up);
+  };
+  return endpoint;
+}
+
+void Router::detect_stall(Duration stall_min) {
+  const Instant now = read_clock();
+  const Instant previous = std::exchange(last_bfd_run_, now);
+  if (previous == Instant() || now - previous < stall_min) return;
+  checker_.update_history([&](History& history) { history.stalls.add({previous, now}); });
+}
+
+void Router::record_session_change(NodeId node, bool is_ready_session, bool is_up) {
+  (is_ready_session ? health_.ready : health_.usable)[node] = is_up;
+  schedule_change({read_clock() + settings_.convergence_time, health_});
+}
+
+void Router::schedule_reseeding(Instant timeline_begin) {
+  for (const Duration time : settings_.reseed_times) schedule_change({timeline_begin + time});
+}
+
+void Router::schedule_change(const Change& change) {
+  const std::scoped_lock lock(mutex_);
+  changes_.emplace(change.time, change);
+  changes_condition_.notify_one();
+}
+
+void Router::run_convergence(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (!stop.stop_requested()) {
+    const Duration delay = changes_.empty() ? std::chrono::hours(1) : changes_.begin()->first - read_clock();
+    if (delay > Duration::zero()) {
+      changes_condition_.wait_for(lock, stop, delay, [&, count = changes_.size()] { return changes_.size() != count; });
+      continue;
+    }
+    const Change change = changes_.extract(changes_.begin()).mapped();
+    lock.unlock();
+    apply_change(change);
+    lock.lock();
+  }
+}
+
+void Router::apply_change(const Change& change) {
+  auto routes =
+      std::make_shared<const Routes>(change.health ? builder_.build_routes(*change.health, routes_->seed)
+                                                   : builder_.build_routes(routes_->health, mix_bits(routes_->seed)));
+  // The history takes the time at which the change was due, so that a late thread is not the product's fault.
+  checker_.update_history([&](History& history) {
+    for (size_t node = 0; node < kNodeCountMax; ++node) {
+      history.nodes[node].ready.set(routes->health.ready[node], change.time - settings_.convergence_time);
+      history.nodes[node].usable.set(routes->health.usable[node], change.time - settings_.convergence_time);
+      history.nodes[node].used.set(routes->used[node], change.time);
+    }
+  });
+  const std::scoped_lock lock(mutex_);
+  routes_ = std::move(routes);
+  current_routes_ = routes_.get();
+}
+
+void Router::refresh_snapshot(std::shared_ptr<const Routes>& snapshot) const {
+  if (snapshot && snapshot.get() == current_routes_) return;
+  const std::scoped_lock lock(mutex_);
+  snapshot = routes_;
+}
+
+}  // namespace seawall::lab

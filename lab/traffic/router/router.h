@@ -1,0 +1,54 @@
+#pragma once
+
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "io/bfd/bfd_transport.h"
+#include "lab/checker/checker.h"
+#include "lab/traffic/model/pacing.h"
+#include "lab/traffic/router/routes.h"
+
+namespace seawall::lab {
+
+/// The control plane of the router and of the mirror. It learns health only by BFD, as a real router does.
+class Router {
+ public:
+  Router(const TrafficSettings& settings, const ClusterConfig& cluster, Checker& checker);
+
+  void schedule_reseeding(Instant timeline_begin);
+  /// Replaces `snapshot` if the routes have changed since it was taken.
+  void refresh_snapshot(std::shared_ptr<const Routes>& snapshot) const;
+
+ private:
+  struct Change {
+    Instant time;
+    std::optional<Health> health;  ///< Empty for a new hash seed.
+  };
+
+  BfdEndpoint make_bfd_endpoint(const ClusterConfig& cluster);
+  void record_session_change(NodeId node, bool is_ready_session, bool is_up);
+  void detect_stall(Duration stall_min);
+  void schedule_change(const Change& change);
+  void run_convergence(const std::stop_token& stop);
+  void apply_change(const Change& change);
+
+  const RouterSettings& settings_;
+  Checker& checker_;
+  const RouteBuilder builder_;
+
+  Health health_;           ///< Belongs to the BFD thread.
+  Instant last_bfd_run_{};  ///< Likewise.
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any changes_condition_;
+  std::multimap<Instant, Change> changes_;
+  std::shared_ptr<const Routes> routes_;
+  std::atomic<const Routes*> current_routes_{nullptr};  ///< Only compared, to skip the mutex.
+
+  std::jthread convergence_thread_;
+  BfdTransport transport_;
+};
+
+}  // namespace seawall::lab
