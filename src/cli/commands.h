@@ -16,6 +16,7 @@ void add_drain_command(CLI::App& app);
 void add_bypass_command(CLI::App& app);
 void add_explain_command(CLI::App& app);
 void add_attacks_command(CLI::App& app);
+void add_webhook_command(CLI::App& app);
 void add_top_command(CLI::App& app);
 void add_capture_command(CLI::App& app);
 void add_coverage_command(CLI::App& app);

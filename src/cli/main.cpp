@@ -24,6 +24,7 @@ void add_commands(CLI::App& app) {
   add_bypass_command(app);
   add_explain_command(app);
   add_attacks_command(app);
+  add_webhook_command(app);
   add_top_command(app);
   add_capture_command(app);
   add_coverage_command(app);

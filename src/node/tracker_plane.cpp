@@ -1,5 +1,5 @@
 // The packet plane of a tracker: its workers and their metrics.
-#include "node/attacks/periodic_thread.h"
+#include "io/thread/periodic_thread.h"
 #include "node/history/history_recorder.h"
 #include "node/timeout_class_updater.h"
 #include "node/workers/packet_plane.h"

@@ -179,6 +179,23 @@ def test_an_https_webhook_needs_a_trusted_certificate_for_its_host(
     assert bool(webhook.calls) == (is_trusted and certified_address == "127.0.0.1")
 
 
+@pytest.mark.parametrize(
+    ("format_name", "expected_keys"),
+    [(None, {"type", "text"}), ("\ufeffDiscord\r\n", {"content"}), ("slack", {"text"}), ("mattermost\n", {"text"})],
+)
+def test_a_test_call_uses_the_declared_format(create_cluster, format_name: str | None, expected_keys: set[str]) -> None:
+    cluster = create_cluster("--filters", 1)
+    assert "webhook.url" in cluster.run("webhook", "test", expected_exit_code=1).stderr
+    if format_name:
+        (cluster.directory / "secrets/webhook.format").write_text(format_name)
+    with serve_webhook(cluster) as webhook:
+        cluster.run("webhook", "test")
+        assert [set(body) for _, _, body in webhook.calls] == [expected_keys]
+        webhook.status = 400
+        error = cluster.run("webhook", "test", expected_exit_code=1).stderr
+    assert "status 400" in error and "webhook.format" in error and "secret-key" not in error
+
+
 def test_the_first_versions_of_the_operational_files_open(create_cluster) -> None:
     """The fixture is from a tracker that was killed during a rotation, after an attack. Never regenerate it."""
     fixture = REPOSITORY / "tests/fixtures/operations-v1"

@@ -22,6 +22,9 @@ inline constexpr unsigned kHttpContentTooLarge = 413;
 inline constexpr unsigned kHttpInternalError = 500;
 inline constexpr unsigned kHttpUnavailable = 503;
 
+/// The header field in which a client names the `cluster_id` that it means, as 16 hexadecimal digits.
+inline constexpr const char* kClusterIdField = "Seawall-Cluster-Id";
+
 /// A failure with an HTTP status. A handler throws it to choose the status; AdminClient throws it for a refusal.
 class HttpError : public Error {
  public:

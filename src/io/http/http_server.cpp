@@ -39,12 +39,13 @@ class StreamResponse final : public HttpResponse {
     auto message = make_message<http::span_body<const char>>(status, content_type);
     message.body() = {body.data(), body.size()};
     message.content_length(body.size());
+    if (is_head_) message.body() = {};
     transmit([&](error_code& error) { http::write(stream_, message, error); });
   }
 
   void begin_stream(std::string_view content_type) override {
     auto message = make_message<http::empty_body>(200, content_type);
-    message.chunked(true);
+    message.chunked(is_chunked_);
     http::response_serializer<http::empty_body> serializer(message);
     transmit([&](error_code& error) { http::write_header(stream_, serializer, error); });
     is_streaming_ = true;
@@ -55,7 +56,11 @@ class StreamResponse final : public HttpResponse {
       if (poll_socket(POLLRDHUP, {})) throw Error("the client has disconnected");
       return;
     }
-    transmit([&](error_code& error) { asio::write(stream_, http::make_chunk(asio::buffer(chunk)), error); });
+    if (is_head_) throw Error("a reply to HEAD ends with its header");
+    transmit([&](error_code& error) {
+      const auto buffer = asio::buffer(chunk);
+      is_chunked_ ? asio::write(stream_, http::make_chunk(buffer), error) : asio::write(stream_, buffer, error);
+    });
   }
 
   /// A FIN looks the same after close() and after shutdown(), but only a closed socket resets an interim reply.
@@ -70,15 +75,20 @@ class StreamResponse final : public HttpResponse {
     return poll_socket(POLLHUP, {});
   }
 
-  /// A client of HTTP/1.0 must get no interim reply (RFC 9110, section 15.2).
-  void set_client_version(unsigned version) { may_send_probe_ = version >= kHttpVersion; }
+  /// A client of HTTP/1.0 must get no interim reply (RFC 9110, section 15.2) and no chunks (RFC 9112, section 6.1).
+  void set_request(unsigned version, http::verb method) {
+    is_head_ = method == http::verb::head;
+    may_send_probe_ = version >= kHttpVersion;
+    is_chunked_ = version >= kHttpVersion && !is_head_;
+  }
 
   /// Sets the field Allow, which status 405 requires (RFC 9110, section 15.5.6).
   void set_allowed_methods(std::string methods) { allowed_methods_ = std::move(methods); }
 
   void finish() {
     if (!has_started_) send_json(nlohmann::json::object());
-    if (is_streaming_) transmit([&](error_code& error) { asio::write(stream_, http::make_chunk_last(), error); });
+    if (is_streaming_ && is_chunked_)
+      transmit([&](error_code& error) { asio::write(stream_, http::make_chunk_last(), error); });
   }
 
   /// A stream that has started ends without its last chunk, which tells the client that it is incomplete.
@@ -117,6 +127,8 @@ class StreamResponse final : public HttpResponse {
   std::string allowed_methods_;
   bool has_started_ = false;
   bool is_streaming_ = false;
+  bool is_head_ = false;
+  bool is_chunked_ = false;
   bool may_send_probe_ = false;
 };
 
@@ -159,6 +171,7 @@ class HttpServer::Implementation {
  public:
   explicit Implementation(const Options& options)
       : body_bytes_max_(options.body_bytes_max),
+        cluster_id_(options.cluster_id),
         acceptor_(open_acceptor(context_, options.address)),
         connections_(context_, kIdleConnectionCountMax,
                      [this](HttpConnection& connection) { serve_connection(connection); }) {
@@ -213,7 +226,7 @@ class HttpServer::Implementation {
       stream.get_socket().set_timeout(kHeaderTimeout);
       const std::shared_ptr<LoadedAccess> access = get_access();
       if (access->tls_context && (!access->is_tls_optional || stream.get_socket().peek_tls_handshake())) {
-        stream.start_tls(*access->tls_context, asio::ssl::stream_base::server);
+        stream.accept_tls(*access->tls_context);
       }
       answer_request(connection);
       connection.end_request();
@@ -251,9 +264,10 @@ class HttpServer::Implementation {
     // On a port without a token, a client could otherwise hold a request open by never sending a chunk.
     if (body_bytes_max_ == 0 && !parser.is_done()) check_read_result(http::error::body_limit);
     auto& message = parser.get();
-    response.set_client_version(message.version());
+    response.set_request(message.version(), message.method());
     check_token(message[http::field::authorization]);
-    HttpRequest request{.method = message.method_string()};
+    check_cluster_id(message[kClusterIdField]);
+    HttpRequest request{.method = message.method() == http::verb::head ? "GET" : message.method_string()};
     parse_http_target(message.target(), request);
     const HttpHandler& handler = find_handler(request, response);
 
@@ -307,6 +321,14 @@ class HttpServer::Implementation {
                     "the bearer token is missing or wrong; use the one in this cluster's secrets directory");
   }
 
+  void check_cluster_id(std::string_view requested_id) const {
+    const std::string own_id = fmt::format("{:016x}", cluster_id_);
+    if (cluster_id_ == 0 || requested_id.empty() || boost::beast::iequals(requested_id, own_id)) return;
+    throw HttpError(kHttpConflict, fmt::format("this node belongs to cluster_id {}, not {:.32}; stop it, or use its "
+                                               "cluster.toml",
+                                               own_id, requested_id));
+  }
+
   const HttpHandler& find_handler(const HttpRequest& request, StreamResponse& response) const {
     const auto methods = routes_.find(request.path);
     if (methods == routes_.end())
@@ -322,6 +344,7 @@ class HttpServer::Implementation {
   }
 
   const size_t body_bytes_max_;
+  const uint64_t cluster_id_;
   asio::io_context context_;
   asio::ip::tcp::acceptor acceptor_;
   mutable std::mutex access_mutex_;

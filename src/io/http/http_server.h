@@ -39,13 +39,15 @@ class HttpServer {
     Access access;
     /// The limit of one body. All running requests together may hold twice as much.
     size_t body_bytes_max = size_t{256} << 20;
+    /// Unless it is 0, a request that names another one in kClusterIdField gets status 409.
+    uint64_t cluster_id = 0;
   };
 
   /// Binds the address. Throws Error if that fails.
   explicit HttpServer(const Options& options);
   ~HttpServer();
 
-  /// `path` is matched exactly. All routes are added before start().
+  /// `path` is matched exactly, and a GET route also answers HEAD. All routes are added before start().
   void add_route(std::string method, std::string path, HttpHandler handler);
   void start();
   /// Throws Error if the certificate of `access` is unusable.

@@ -2,26 +2,12 @@
 
 #include <poll.h>
 
-#include <boost/asio/connect.hpp>
-#include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
 #include <chrono>
 #include <optional>
 
 namespace seawall {
-
-/// Connects to the first of `endpoints` that accepts. Throws boost::system::system_error.
-template <typename Endpoints>
-boost::asio::ip::tcp::socket connect_socket(boost::asio::io_context& context, const Endpoints& endpoints,
-                                            std::chrono::milliseconds timeout) {
-  boost::asio::ip::tcp::socket socket(context);
-  boost::system::error_code result = boost::asio::error::timed_out;
-  boost::asio::async_connect(socket, endpoints, [&](const auto& error, const auto& /*endpoint*/) { result = error; });
-  context.run_for(timeout);
-  if (result) throw boost::system::system_error(result);
-  return socket;
-}
 
 /// A TCP socket whose blocking calls fail at a deadline, which Asio's own do not.
 class DeadlineSocket : public boost::asio::ip::tcp::socket {
@@ -73,7 +59,7 @@ class DeadlineSocket : public boost::asio::ip::tcp::socket {
   std::chrono::steady_clock::time_point deadline_;
 };
 
-/// A blocking stream for Beast, with or without TLS.
+/// A server's blocking stream for Beast, with or without TLS.
 class HttpStream {
  public:
   using ErrorCode = boost::system::error_code;
@@ -81,13 +67,8 @@ class HttpStream {
   explicit HttpStream(boost::asio::ip::tcp::socket socket) : socket_(std::move(socket)) {}
 
   DeadlineSocket& get_socket() { return socket_; }
-  /// Returns null without TLS.
-  const X509* get_peer_certificate() { return tls_ ? SSL_get0_peer_certificate(tls_->native_handle()) : nullptr; }
-  void start_tls(boost::asio::ssl::context& context, boost::asio::ssl::stream_base::handshake_type side,
-                 const std::string& server_name = "") {
-    tls_.emplace(socket_, context);
-    if (!server_name.empty()) SSL_set_tlsext_host_name(tls_->native_handle(), server_name.c_str());
-    tls_->handshake(side);
+  void accept_tls(boost::asio::ssl::context& context) {
+    tls_.emplace(socket_, context).handshake(boost::asio::ssl::stream_base::server);
   }
 
   template <typename Buffers>

@@ -17,7 +17,8 @@ std::string format_http_target(std::string_view path, const HttpQuery& query) {
 }
 
 void parse_http_target(std::string_view target, HttpRequest& request) {
-  const auto url = boost::urls::parse_origin_form(target);
+  const auto url =
+      target.starts_with('/') ? boost::urls::parse_origin_form(target) : boost::urls::parse_absolute_uri(target);
   if (!url) throw Error("the request target is not a valid URL; percent-encode its parameters");
   request.path = url->path();
   const auto decode = [](boost::urls::pct_string_view text) {

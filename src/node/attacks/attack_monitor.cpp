@@ -7,11 +7,11 @@
 #include <set>
 
 #include "attacks/detector.h"
+#include "io/thread/periodic_thread.h"
 #include "node/admin/endpoints.h"
 #include "node/attacks/attack_client.h"
 #include "node/attacks/attack_store.h"
 #include "node/attacks/attack_webhook.h"
-#include "node/attacks/periodic_thread.h"
 
 namespace seawall {
 namespace {
@@ -56,7 +56,7 @@ class AttackMonitor::Implementation {
         context_(api.get_context()),
         joins_(joins),
         store_(context_.get_directory().get_data_directory(context_.get_node().name) / "attacks", log_),
-        webhook_(context_.get_directory().get_secrets_directory() / "webhook.url", log_) {
+        webhook_(context_.get_directory().get_secrets_directory(), log_) {
     add_routes();
   }
 
@@ -70,8 +70,8 @@ class AttackMonitor::Implementation {
       if (!stop_token.stop_requested() && !api_.is_stopping()) update_events();
     });
     webhook_thread_ = start_periodic_thread("attack-webhook", kWebhookInterval, [this](const std::stop_token& token) {
-      webhook_.send_notifications(read_wall_time(),
-                                  [&] { return token.stop_requested() ? Duty::kNone : webhook_duty_.load(); });
+      webhook_.send_notifications(
+          read_wall_time(), [&] { return token.stop_requested() ? Duty::kNone : webhook_duty_.load(); }, token);
     });
   }
 

@@ -1,11 +1,8 @@
 #include "node/attacks/attack_webhook.h"
 
-#include <absl/strings/ascii.h>
-
 #include "base/error.h"
-#include "config/text_input.h"
 #include "io/clock.h"
-#include "io/http/webhook_client.h"
+#include "io/http/webhook.h"
 
 namespace seawall {
 namespace {
@@ -13,7 +10,7 @@ namespace {
 using attacks::Event;
 using attacks::Stage;
 
-constexpr std::chrono::seconds kRequestTimeout{5};
+constexpr std::chrono::seconds kRetryAfterMax = std::chrono::hours(1);
 constexpr Duration kRetryDelayMin = std::chrono::seconds(1);
 constexpr Duration kRetryDelayMax = std::chrono::seconds(60);
 constexpr std::chrono::milliseconds kNotificationLifetime = std::chrono::hours(24);
@@ -23,8 +20,9 @@ bool needs_notification(const Event& event) { return event.notified_stage < even
 
 }  // namespace
 
-void AttackWebhook::send_notifications(attacks::WallTime wall_time, const std::function<Duty()>& get_duty) {
-  if (read_clock() < retry_time_ || get_duty() == Duty::kNone) return;
+void AttackWebhook::send_notifications(attacks::WallTime wall_time, const std::function<Duty()>& get_duty,
+                                       const std::stop_token& stop_token) {
+  if (read_clock() < next_call_time_ || get_duty() == Duty::kNone) return;
   std::vector<Event> events = log_.list_events(needs_notification);
   std::ranges::sort(events, {}, [this](const Event& event) { return std::pair(event.id <= failed_id_, event.id); });
   for (Event& event : events) {
@@ -32,9 +30,9 @@ void AttackWebhook::send_notifications(attacks::WallTime wall_time, const std::f
     while (needs_notification(event)) {
       const Duty duty = get_duty();
       // The file may have been written or removed since the duty was assigned.
-      if (duty != (has_url() ? Duty::kPost : Duty::kDiscard)) return;
+      if (duty != (has_url() ? Duty::kPost : Duty::kDiscard) || read_clock() < next_call_time_) return;
       event.notified_stage = event.notified_stage == Stage::kNone ? Stage::kStarted : Stage::kEnded;
-      if (duty == Duty::kPost && !is_expired) post_notification(event, event.notified_stage);
+      if (duty == Duty::kPost && !is_expired) post_notification(event, event.notified_stage, stop_token);
       log_.merge_event(event);
     }
   }
@@ -42,26 +40,29 @@ void AttackWebhook::send_notifications(attacks::WallTime wall_time, const std::f
 
 bool AttackWebhook::has_url() const {
   std::error_code error;
-  return std::filesystem::exists(url_path_, error) || error;
+  return std::filesystem::exists(secrets_directory_ / Webhook::kUrlFileName, error) || error;
 }
 
-void AttackWebhook::post_notification(const Event& event, Stage stage) {
+void AttackWebhook::post_notification(const Event& event, Stage stage, const std::stop_token& stop_token) {
   Event announced_event = event;  // A start may be posted after the end.
   announced_event.stage = stage;
   const nlohmann::json body{{"type", stage == Stage::kStarted ? "attack_started" : "attack_ended"},
                             {"text", summarize_event(announced_event)},
                             {"attack", describe_event(event)}};
   try {
-    std::string url = read_text_file(url_path_);
-    absl::StripAsciiWhitespace(&url);
-    post_to_webhook(url, body.dump(), kRequestTimeout);
+    const Webhook webhook = Webhook::load_from(secrets_directory_);
+    webhook.post_notification(body, stop_token);
     retry_delay_ = {};
+    next_call_time_ = read_clock() + webhook.get_call_interval();
   } catch (const Error& error) {
     ++failure_count_;
     failed_id_ = event.id;
     retry_delay_ = std::clamp(2 * retry_delay_, kRetryDelayMin, kRetryDelayMax);
-    retry_time_ = read_clock() + retry_delay_;
-    throw Error("the call to the URL in {} failed and will be repeated: {}", url_path_.string(), error.what());
+    const auto* refusal = dynamic_cast<const WebhookRefusal*>(&error);
+    const Duration retry_after = refusal == nullptr ? Duration{} : std::min(refusal->get_retry_after(), kRetryAfterMax);
+    next_call_time_ = read_clock() + std::max(retry_delay_, retry_after);
+    throw Error("the call to the URL in {} failed and will be repeated: {}",
+                (secrets_directory_ / Webhook::kUrlFileName).string(), error.what());
   }
 }
 

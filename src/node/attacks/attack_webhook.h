@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <stop_token>
 
 #include "attacks/event_log.h"
 #include "base/time.h"
@@ -15,26 +16,28 @@ class AttackWebhook {
   /// What this voter does with the notifications that are due.
   enum class Duty : uint8_t { kNone, kPost, kDiscard };
 
-  /// The file `url_path` is read before each call.
-  AttackWebhook(std::filesystem::path url_path, attacks::EventLog& log) : url_path_(std::move(url_path)), log_(log) {}
+  /// The receiver's files in `secrets_directory` are read before each call.
+  AttackWebhook(std::filesystem::path secrets_directory, attacks::EventLog& log)
+      : secrets_directory_(std::move(secrets_directory)), log_(log) {}
 
   /// Posts or discards what is due, as `get_duty` says before each notification. Throws an Error at the first failure,
-  /// and then delays further attempts by 1 to 60 s.
-  void send_notifications(attacks::WallTime wall_time, const std::function<Duty()>& get_duty);
+  /// and then delays further attempts by 1 to 60 s, or by up to an hour if the receiver asks for that.
+  void send_notifications(attacks::WallTime wall_time, const std::function<Duty()>& get_duty,
+                          const std::stop_token& stop_token);
 
-  /// Returns false if `url_path` does not exist. Any thread may call it.
+  /// Returns false if the URL's file does not exist. Any thread may call it.
   bool has_url() const;
 
   /// Any thread may call it.
   uint64_t get_failure_count() const { return failure_count_; }
 
  private:
-  void post_notification(const attacks::Event& event, attacks::Stage stage);
+  void post_notification(const attacks::Event& event, attacks::Stage stage, const std::stop_token& stop_token);
 
-  std::filesystem::path url_path_;
+  std::filesystem::path secrets_directory_;
   attacks::EventLog& log_;
   Duration retry_delay_{};
-  Instant retry_time_;
+  Instant next_call_time_;
   std::string failed_id_;  ///< The next attempt starts after it, so that one rejected event blocks no other.
   std::atomic<uint64_t> failure_count_ = 0;
 };

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "config/secrets.h"
+#include "io/asio_endpoint.h"
 #include "io/http/admin_client.h"
 #include "io/http/http_server.h"
 #include "io/http/socket_owner.h"
@@ -18,14 +19,15 @@ using testing::HasSubstr;
 using testing::ThrowsMessage;
 
 constexpr const char* kToken = "secret-token";
+constexpr uint64_t kClusterId = 0xabc;
 constexpr size_t kBodyBytesMax = size_t{4} << 20;
 
 class HttpTest : public testing::Test {
  protected:
   /// Serves `handler` for GET and POST /test.
   void start_server(const HttpHandler& handler, std::optional<HttpServer::Certificate> certificate = {}) {
-    server_.emplace(
-        HttpServer::Options{parse_endpoint("127.0.0.1:0"), {{kToken}, std::move(certificate)}, kBodyBytesMax});
+    server_.emplace(HttpServer::Options{
+        parse_endpoint("127.0.0.1:0"), {{kToken}, std::move(certificate)}, kBodyBytesMax, kClusterId});
     server_->add_route("GET", "/test", handler);
     server_->add_route("POST", "/test", handler);
     server_->start();
@@ -42,6 +44,14 @@ class HttpTest : public testing::Test {
       return error.get_status();
     }
     return 200;
+  }
+
+  /// Returns the whole reply to `request_line` and `fields`, each of which ends with CRLF.
+  std::string send_raw_request(std::string_view request_line, std::string_view fields = "") {
+    boost::asio::ip::tcp::iostream stream("127.0.0.1", std::to_string(server_->get_address().port));
+    stream.expires_after(20s);
+    stream << request_line << "\r\nAuthorization: Bearer " << kToken << "\r\n" << fields << "\r\n" << std::flush;
+    return {std::istreambuf_iterator<char>(stream), {}};
   }
 
   static void echo_request(const HttpRequest& request, HttpResponse& response) {
@@ -92,6 +102,34 @@ TEST_F(HttpTest, RefusesAnEndlessChunkHeaderOrTrailer) {
     std::getline(stream, status_line);
     EXPECT_THAT(status_line, HasSubstr(" 400 ")) << start;
   }
+}
+
+TEST_F(HttpTest, AnswersHeadWithoutABodyAndAcceptsAnAbsoluteTarget) {
+  start_server(echo_request);
+  EXPECT_THAT(send_raw_request("HEAD /test HTTP/1.1"),
+              AllOf(HasSubstr(" 200 "), HasSubstr("Content-Length: 27"), testing::EndsWith("\r\n\r\n")));
+  EXPECT_THAT(send_raw_request("GET http://node/test?a=b HTTP/1.1"), HasSubstr(R"("query":{"a":"b"})"));
+}
+
+TEST_F(HttpTest, StreamsToAnHttp10ClientWithoutChunks) {
+  start_server([](const HttpRequest&, HttpResponse& response) {
+    response.begin_stream("text/plain");
+    response.write("a");
+    response.write("b");
+  });
+  EXPECT_THAT(send_raw_request("GET /test HTTP/1.0"), testing::EndsWith("\r\n\r\nab"));
+}
+
+TEST_F(HttpTest, RefusesARequestForAnotherCluster) {
+  start_server(echo_request);
+  EXPECT_THAT(send_raw_request("GET /test HTTP/1.1", "Seawall-Cluster-Id: 0000000000000ABC\r\n"), HasSubstr(" 200 "));
+  NodeConfig node;
+  node.admin_address = server_->get_address();
+  const auto send_request = [&](uint64_t cluster_id) {
+    return AdminClient(node, Secrets({}, {{.admin_token = kToken}}, 0, cluster_id)).get_json("/test");
+  };
+  EXPECT_EQ(send_request(kClusterId).at("body_size"), 0);
+  EXPECT_THAT([&] { send_request(1); }, ThrowsMessage<HttpError>(HasSubstr("0000000000000abc, not 0000000000000001")));
 }
 
 TEST_F(HttpTest, MapsExceptionsToStatusCodes) {
@@ -171,10 +209,12 @@ TEST(SocketOwner, IsKnownBeforeAndAfterTheConnectionIsAccepted) {
   tcp::acceptor acceptor(context, {boost::asio::ip::address_v4::loopback(), 0});
   tcp::socket client(context);
   client.connect(acceptor.local_endpoint());
-  EXPECT_EQ(find_server_user_id(client), geteuid());
+  EXPECT_EQ(find_server_user_id(to_endpoint(client.remote_endpoint()), to_endpoint(client.local_endpoint())),
+            geteuid());
   const tcp::socket accepted = acceptor.accept();
   acceptor.close();
-  EXPECT_EQ(find_server_user_id(client), geteuid());
+  EXPECT_EQ(find_server_user_id(to_endpoint(client.remote_endpoint()), to_endpoint(client.local_endpoint())),
+            geteuid());
 }
 
 TEST_F(HttpTest, SendsTheTokenToAnotherUsersServerOnlyWithItsCertificate) {
