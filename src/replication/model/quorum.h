@@ -11,6 +11,10 @@ struct NodeCounts {
   size_t filter_count = 0;
 };
 
+/// Returns how many of a role's `node_count` nodes may be out of use for being slow: a quarter, or else one but not the
+/// only one.
+constexpr size_t count_spare_nodes(size_t node_count) { return node_count < 4 ? node_count / 2 : node_count / 4; }
+
 /// Every quorum of the protocol, for one roster. Each comment names the quorum that it must intersect.
 class Quorums {
  public:

@@ -1,6 +1,7 @@
 #include "replication/sessions/sequencer.h"
 
 #include "session/entry_codec.h"
+#include "session/packed_codec.h"
 
 namespace seawall::replication {
 namespace {
@@ -43,6 +44,7 @@ Sequencer::Sequencer(Core& core)
       local_(core.local),
       outbox_(core.outbox),
       gate_(core),
+      window_(core),
       admission_(core),
       refresh_admission_(core) {}
 
@@ -73,11 +75,13 @@ void Sequencer::handle_submit(NodeId source, const Submit& submit) {
   if (is_outdated_reporter(source)) {
     return outbox_.send(source, SubmitResult{.nonce = submit.nonce});
   }
-  Queue& queue = submit.kind == SubmitKind::kRefresh ? refreshes_ : inserts_;
+  Queue& queue = submit.kind == SubmitKind::kRefresh   ? refreshes_
+                 : submit.kind == SubmitKind::kAdopted ? adoptions_
+                                                       : inserts_;
   if (std::ranges::find(queue.submits, submit.nonce, &QueuedSubmit::nonce) != queue.submits.end()) return;
   const size_t entry_count = count_entries(submit.entries);
   if (queue.entry_count > kQueuedEntryCountMax) {
-    if (&queue == &inserts_) counters_.refused_queue_full += entry_count;
+    if (&queue != &refreshes_) counters_.refused_queue_full += entry_count;
     return outbox_.send(source, SubmitResult{.nonce = submit.nonce});
   }
   queue.entry_count += entry_count;
@@ -96,7 +100,11 @@ size_t Sequencer::get_run_entry_count() const { return options_.chunk_bytes / kI
 
 void Sequencer::sequence_submissions(const SessionLimits* limits) {
   gate_.update_gate();
-  if ((refreshes_.submits.empty() && inserts_.submits.empty()) || !has_view_started() || gate_.is_starting()) return;
+  window_.update_window();
+  const auto is_idle = [this] {
+    return refreshes_.submits.empty() && inserts_.submits.empty() && adoptions_.submits.empty();
+  };
+  if (is_idle() || !has_view_started() || gate_.is_starting()) return;
   if (store_.get_applied().index < barrier_index_) return;
   const bool is_congested = gate_.are_filters_behind() || local_.is_lagging ||
                             (!append_times_.empty() && clock_.has_elapsed(append_times_.front(), kPollInterval));
@@ -105,49 +113,69 @@ void Sequencer::sequence_submissions(const SessionLimits* limits) {
   if (store_.get_log().get_tail_bytes() > kUncommittedChunkCountMax * options_.chunk_bytes) return;
 
   const size_t entry_count_max = get_run_entry_count();
-  const bool are_inserts_paused = !gate_.is_open();
-  for (size_t entry_count = 0; entry_count < entry_count_max && !inserts_.submits.empty();) {
-    entry_count += sequence_first(inserts_, are_inserts_paused ? nullptr : limits);
+  if (!gate_.is_open() || limits == nullptr) {
+    refuse_submissions(inserts_);
+    refuse_submissions(adoptions_);
   }
-  for (size_t entry_count = 0;
-       entry_count < entry_count_max && !refreshes_.submits.empty() && refresh_pace_.get_level() > 0;) {
+  const auto can_insert = [this] { return fits_window(inserts_) || fits_window(adoptions_); };
+  const auto can_refresh = [this] { return fits_window(refreshes_) && refresh_pace_.get_level() > 0; };
+  for (size_t entry_count = 0; entry_count < entry_count_max && can_insert();) {
+    entry_count += sequence_first(fits_window(inserts_) ? inserts_ : adoptions_, limits);
+  }
+  for (size_t entry_count = 0; entry_count < entry_count_max && can_refresh();) {
     entry_count += sequence_first(refreshes_, limits);
   }
-  if (!refreshes_.submits.empty())
-    clock_.wake_at(clock_.get_now() + (refresh_pace_.get_level() > 0 ? Duration{} : kBatchIntervalMin));
-  if (!inserts_.submits.empty()) clock_.wake_at(clock_.get_now());
+  if (!is_idle()) clock_.wake_at(clock_.get_now() + (can_insert() || can_refresh() ? Duration{} : kBatchIntervalMin));
+}
+
+void Sequencer::refuse_submissions(Queue& queue) {
+  counters_.refused_paused += queue.entry_count;
+  for (const QueuedSubmit& submit : queue.submits) outbox_.send(submit.source, SubmitResult{.nonce = submit.nonce});
+  queue = {};
+}
+
+bool Sequencer::fits_window(const Queue& queue) const {
+  return !queue.submits.empty() && window_.get_free_bytes(queue.submits.front().kind) > 0;
 }
 
 size_t Sequencer::sequence_first(Queue& queue, const SessionLimits* limits) {
-  const QueuedSubmit submit = std::move(queue.submits.front());
-  queue.submits.pop_front();
-  queue.entry_count -= submit.entry_count;
-  sequence_submit(submit, limits);
-  return submit.entry_count;
-}
-
-void Sequencer::sequence_submit(const QueuedSubmit& submit, const SessionLimits* limits) {
-  if (submit.kind != SubmitKind::kRefresh && limits == nullptr) {
-    counters_.refused_paused += submit.entry_count;
-    return outbox_.send(submit.source, SubmitResult{.nonce = submit.nonce});
+  QueuedSubmit& submit = queue.submits.front();
+  ByteView entries = ByteView(submit.entries).subspan(submit.sequenced_bytes);
+  size_t entry_count = submit.entry_count;
+  if (const size_t free_bytes = window_.get_free_bytes(submit.kind); entries.size() > free_bytes) {
+    const uint8_t* end = entries.data();
+    for (entry_count = 0; end < entries.data() + free_bytes; ++entry_count) read_packed_entry(end);
+    entries = {entries.data(), end};
   }
-  if (submit.kind == SubmitKind::kRefresh) {
-    refresh_pace_.take(static_cast<double>(
-        refresh_admission_.admit_refreshes(submit.entries, submit.may_have_stale_classes, pending_entries_)));
-  } else {
-    for (ByteView remaining = submit.entries; !remaining.empty();) {
-      submitted_.clear();
-      accepted_.clear();
-      take_entries(remaining, kGroupEntryCount, store_.get_state().clock.tick, submitted_);
-      admission_.admit_inserts(submitted_, submit.kind, *limits, store_.get_stored().index + 1, accepted_);
-      encode_entries(accepted_, pending_entries_);
-    }
-  }
+  const size_t previous_size = pending_entries_.size();
+  sequence_entries(submit, entries, limits);
+  window_.record_entries(store_.get_stored().index + 1, submit.kind, pending_entries_.size() - previous_size);
+  submit.sequenced_bytes += entries.size();
+  submit.entry_count -= entry_count;
+  queue.entry_count -= entry_count;
+  if (submit.entry_count > 0) return entry_count;
   // A key may have been dropped as the duplicate of an uncommitted one.
   if (pending_entries_.empty()) {
-    return outbox_.send(submit.source, SubmitResult{submit.nonce, store_.get_stored()});
+    outbox_.send(submit.source, SubmitResult{submit.nonce, store_.get_stored()});
+  } else {
+    pending_results_.emplace_back(submit.source, submit.nonce);
   }
-  pending_results_.emplace_back(submit.source, submit.nonce);
+  queue.submits.pop_front();
+  return entry_count;
+}
+
+void Sequencer::sequence_entries(const QueuedSubmit& submit, ByteView entries, const SessionLimits* limits) {
+  if (submit.kind == SubmitKind::kRefresh) {
+    return refresh_pace_.take(static_cast<double>(
+        refresh_admission_.admit_refreshes(entries, submit.may_have_stale_classes, pending_entries_)));
+  }
+  while (!entries.empty()) {
+    submitted_.clear();
+    accepted_.clear();
+    take_entries(entries, kGroupEntryCount, store_.get_state().clock.tick, submitted_);
+    admission_.admit_inserts(submitted_, submit.kind, *limits, store_.get_stored().index + 1, accepted_);
+    encode_entries(accepted_, pending_entries_);
+  }
 }
 
 void Sequencer::append_batch(std::vector<Record> records) {

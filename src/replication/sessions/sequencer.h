@@ -8,6 +8,7 @@
 #include "replication/model/token_bucket.h"
 #include "replication/sessions/insert_admission.h"
 #include "replication/sessions/insert_gate.h"
+#include "replication/sessions/log_window.h"
 #include "replication/sessions/refresh_admission.h"
 
 namespace seawall::replication {
@@ -31,7 +32,7 @@ class Sequencer {
   [[nodiscard]] bool has_view_started() const { return store_.get_applied().view == view_.get_fence(); }
   /// Returns true if more entries are queued than one run takes from a queue.
   [[nodiscard]] bool has_backlog() const {
-    return refreshes_.entry_count + inserts_.entry_count > get_run_entry_count();
+    return refreshes_.entry_count + inserts_.entry_count + adoptions_.entry_count > get_run_entry_count();
   }
   [[nodiscard]] Instant get_refusal_time() const { return admission_.get_refusal_time(); }
 
@@ -43,6 +44,7 @@ class Sequencer {
     size_t entry_count = 0;
     Bytes entries;
     bool may_have_stale_classes = false;
+    size_t sequenced_bytes = 0;  ///< `entry_count` counts the entries after these.
   };
   struct Queue {
     std::deque<QueuedSubmit> submits;
@@ -52,9 +54,11 @@ class Sequencer {
   [[nodiscard]] size_t get_run_entry_count() const;
   [[nodiscard]] bool is_outdated_reporter(NodeId source) const;
   void update_continuous_members(const Record& record);
-  /// Returns the number of entries that it took.
+  void refuse_submissions(Queue& queue);
+  [[nodiscard]] bool fits_window(const Queue& queue) const;
+  /// Takes what fits the window from the first submission, and returns the number of those entries.
   size_t sequence_first(Queue& queue, const SessionLimits* limits);
-  void sequence_submit(const QueuedSubmit& submit, const SessionLimits* limits);
+  void sequence_entries(const QueuedSubmit& submit, ByteView entries, const SessionLimits* limits);
 
   const ReplicaOptions& options_;
   const SessionTable& table_;
@@ -66,6 +70,7 @@ class Sequencer {
   const LocalState& local_;
   Outbox& outbox_;
   InsertGate gate_;
+  LogWindow window_;
   InsertAdmission admission_;
   RefreshAdmission refresh_admission_;
   /// The nodes that have been members since before the last tick. A tick waits for their earlier submissions, so what
@@ -73,6 +78,7 @@ class Sequencer {
   NodeSet continuous_members_;
   Queue refreshes_;
   Queue inserts_;
+  Queue adoptions_;  ///< No player waits for these, so an import or `observe` mode must not delay the inserts.
   TokenBucket refresh_pace_;
   /// When each uncommitted batch of this view was appended.
   std::deque<Instant> append_times_;

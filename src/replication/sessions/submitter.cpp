@@ -32,12 +32,14 @@ void Submitter::add(Submission submission, Duration delay) {
 /// A lost submission stops the cluster's ticks until it is resent, and a few entries cost the primary nothing.
 Duration Submitter::get_result_timeout() const {
   constexpr size_t kCheapEntryCountMax = 1024;
-  return entry_count_ <= kCheapEntryCountMax ? std::min(result_timeout_, 2 * kPeerTimeout) : result_timeout_;
+  if (entry_count_ > kCheapEntryCountMax) return result_timeout_;
+  return std::min(result_timeout_, 2 * std::max(kPeerTimeout, result_delay_));
 }
 
 void Submitter::handle_result(const SubmitResult& result) {
   const auto pending = std::ranges::find(pending_, result.nonce, &Pending::nonce);
   if (pending == pending_.end()) return;
+  result_delay_ = clock_.get_now() - pending->send_time;
   // The primary answers in order, so those that were sent later are queued there and not lost.
   for (Pending& later : std::ranges::subrange(pending + 1, pending_.end())) {
     if (later.awaits_result) later.due_time = clock_.get_now() + get_result_timeout();
@@ -69,6 +71,7 @@ void Submitter::send_submissions() {
     remove_covered_refreshes(pending);
     outbox_.send(*primary, Submit{pending.nonce, pending.submission.kind, pending.submission.entries});
     pending.awaits_result = true;
+    pending.send_time = clock_.get_now();
     pending.due_time = clock_.get_now() + get_result_timeout();
   }
 }
@@ -103,13 +106,14 @@ std::vector<SlotIndex> Submitter::take_slot_indexes() {
   return slot_indexes;
 }
 
-size_t Submitter::get_free_count() const {
+size_t Submitter::get_free_count(bool is_background) const {
   constexpr size_t kSubmissionCountMax = 64;
   const size_t filter_count = peers_.get_filters().size();
   const size_t role_node_count =
       peers_.is_filter(peers_.get_local_id()) ? filter_count : peers_.get_roster().nodes.size() - filter_count;
-  const size_t window = kInFlightEntryCountMax / 2 / role_node_count;
-  if (entry_count_ >= window || pending_.size() >= kSubmissionCountMax) return 0;
+  const size_t divisor = is_background ? 2 : 1;
+  const size_t window = kInFlightEntryCountMax / 2 / role_node_count / divisor;
+  if (entry_count_ >= window || pending_.size() >= kSubmissionCountMax / divisor) return 0;
   return std::clamp<size_t>(options_.chunk_bytes / kIpv4EntrySize / kSubmissionsPerChunk, 1, window - entry_count_);
 }
 

@@ -36,8 +36,9 @@ class Submitter {
   /// Removes every submission, and returns their slot indexes.
   std::vector<SlotIndex> take_slot_indexes();
 
-  /// Returns the number of entries for the next submission, which is 0 while the window is full.
-  [[nodiscard]] size_t get_free_count() const;
+  /// Returns the number of entries for the next submission, which is 0 while the window is full. Background
+  /// submissions get half of the window.
+  [[nodiscard]] size_t get_free_count(bool is_background = false) const;
   [[nodiscard]] size_t get_entry_count() const { return entry_count_; }
   [[nodiscard]] Instant get_oldest_origin() const;
 
@@ -49,6 +50,7 @@ class Submitter {
     Instant encode_time;
     Version result;
     bool awaits_result = false;
+    Instant send_time{};
   };
 
   [[nodiscard]] Duration get_result_timeout() const;
@@ -63,6 +65,7 @@ class Submitter {
   const ViewState& view_;
   Outbox& outbox_;
   Duration result_timeout_;
+  Duration result_delay_{};  ///< Of the last result. It is long while submissions wait in the primary's queue.
   std::deque<Pending> pending_;
   size_t entry_count_ = 0;
   View primary_view_;
