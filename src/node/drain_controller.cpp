@@ -2,10 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <nlohmann/json.hpp>
-
 #include "io/clock.h"
-#include "io/http/cluster_status.h"
 
 namespace seawall {
 namespace {
@@ -19,8 +16,6 @@ using replication::RequestResult;
 constexpr std::chrono::milliseconds kStrayPacketInterval{750};
 constexpr std::chrono::milliseconds kOverdueQuietInterval{2000};
 constexpr std::chrono::milliseconds kRouterPollInterval{5};
-constexpr std::chrono::milliseconds kRouterCountInterval{100};
-constexpr std::chrono::milliseconds kRouterCountTimeout{200};
 constexpr std::chrono::milliseconds kClusterStopTimeout{250};
 constexpr std::string_view kFailedReplacementMessage =
     "a router has no other filter left or no node answers, so this filter has returned to service; wait until another "
@@ -41,18 +36,6 @@ replication::RouterSet find_retired_routers(const WorkerContext& context) {
     spdlog::warn("the node could not start again: {}", error.what());
   }
   return retired;
-}
-
-std::optional<size_t> fetch_router_count_max(const WorkerContext& context) {
-  try {
-    ClusterConfig config = load_cluster_config(context.get_directory().get_config_path());
-    std::erase_if(config.nodes, [&](const NodeConfig& node) {
-      return node.role != Role::kFilter || node.id == context.get_node().id;
-    });
-    return find_router_count_max(fetch_cluster_status(config, context.get_secrets(), kRouterCountTimeout).at("nodes"));
-  } catch (const std::exception&) {
-    return std::nullopt;  // find_retired_routers has logged an unreadable cluster file.
-  }
 }
 
 void warn_unless_left(const RequestResult& result) {
@@ -86,7 +69,6 @@ void DrainController::resume_if_needed() {
 
 DrainController::ReplacementCheck DrainController::check_replacements(IsolationAction isolation_action) {
   if (node_.role != Role::kFilter || !withdrawal_time_ || is_forced_) return ReplacementCheck::kPassed;
-  refresh_router_count();
   bool have_failed = false;
   bool are_missing = false;
   bool are_unknown = false;
@@ -103,16 +85,6 @@ DrainController::ReplacementCheck DrainController::check_replacements(IsolationA
   }
   if (isolation_action == IsolationAction::kStandby) update_standby();
   return are_missing ? ReplacementCheck::kMissing : ReplacementCheck::kPassed;
-}
-
-void DrainController::refresh_router_count() {
-  if (read_clock() < next_router_count_time_) return;
-  bool is_needed = false;
-  host_.submit_task([&](Replica& replica, Instant /*now*/) { is_needed = replica.needs_router_count(); }).get();
-  if (const std::optional<size_t> count = is_needed ? fetch_router_count_max(context_) : std::nullopt) {
-    host_.submit_task([&](Replica& replica, Instant now) { replica.record_router_count(*count, now); }).get();
-  }
-  next_router_count_time_ = read_clock() + kRouterCountInterval;
 }
 
 void DrainController::update_standby() {

@@ -67,8 +67,6 @@ class DrainController {
 
   /// Ends a filter's unforced withdrawal if its replacements have failed. The waits that hold mutex_ poll it.
   ReplacementCheck check_replacements(IsolationAction isolation_action);
-  /// Reads the other filters' status while the replica needs it; see ReplacementMonitor::needs_router_count.
-  void refresh_router_count();
   /// Waits for start_drain and for missing replacements. It is refused at once if the filter returns to service.
   replication::RequestResult request_approval(bool is_forced, IsolationAction isolation_action);
   std::future<replication::RequestResult> start_drain(bool is_forced);
@@ -104,7 +102,6 @@ class DrainController {
   uint64_t drained_packet_count_ = 0;
   bool is_stop_requested_ = false;  ///< The last withdrawal was for stop_node.
   bool is_stopped_ = false;
-  Instant next_router_count_time_ = Instant::min();
 };
 
 }  // namespace seawall

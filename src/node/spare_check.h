@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
-#include <optional>
 
 namespace seawall {
 
@@ -14,8 +13,5 @@ enum class SpareCheckStage : uint8_t { kApproval, kConfirmation };
 /// stop together at least one sees the other's. kConfirmation therefore accepts a node whose stop is pending.
 bool has_replacements(const nlohmann::json& self, const nlohmann::json& nodes,
                       SpareCheckStage stage = SpareCheckStage::kApproval);
-
-/// Returns the highest `connected_router_count` among the `nodes` of a cluster status that are in service, if any is.
-std::optional<size_t> find_router_count_max(const nlohmann::json& nodes);
 
 }  // namespace seawall

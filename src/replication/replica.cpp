@@ -211,13 +211,6 @@ bool Replica::are_replacements_missing() const { return parts_->drain.are_replac
 
 bool Replica::are_replacements_unknown() const { return parts_->drain.are_replacements_unknown(); }
 
-bool Replica::needs_router_count() const { return parts_->drain.needs_router_count(); }
-
-void Replica::record_router_count(size_t router_count, Instant now) {
-  parts_->advance_to(now);
-  parts_->drain.record_router_count(router_count);
-}
-
 bool Replica::update_standby() { return parts_->drain.update_standby(); }
 
 bool Replica::is_current() const { return parts_->core.local.summary.is_current; }

@@ -80,7 +80,7 @@ class Replica {
   /// Succeeds when every ready filter runs the set. For `is_cancelled`, see RequestClient::start.
   void push_rules(RequestId request, RulePush push, Instant now, std::function<bool()> is_cancelled = {});
   /// Has the primary's host apply `edit` to the newest set, and completes with that host's result when every ready
-  /// filter runs the outcome. Needs Status::can_primary_edit_rules.
+  /// filter runs the outcome.
   void edit_rules(RequestId request, SharedBytes edit, Instant now, std::function<bool()> is_cancelled = {});
   /// Adds a node. To replace a machine, start the new one under the old id: put_node then only updates its descriptor.
   void put_node(RequestId request, RosterEntry node, Instant now);
@@ -110,9 +110,6 @@ class Replica {
   /// See ReplacementMonitor::are_missing and ReplacementMonitor::are_unknown.
   [[nodiscard]] bool are_replacements_missing() const;
   [[nodiscard]] bool are_replacements_unknown() const;
-  /// See ReplacementMonitor::needs_router_count and ReplacementMonitor::record_router_count.
-  [[nodiscard]] bool needs_router_count() const;
-  void record_router_count(size_t router_count, Instant now);
   /// Makes a drained filter degraded instead of down while it has lost all nodes, and returns true during that time.
   /// Its replacements may have failed, and a router that has a ready filter does not use it.
   bool update_standby();

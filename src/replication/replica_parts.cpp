@@ -145,16 +145,13 @@ void Replica::Parts::update_pressure() {
 
 void Replica::Parts::complete_recovery_requests() {
   if (recovery_requests.empty()) return;
-  const std::optional<NodeId> primary_id = core.view.find_primary();
-  const bool has_recovered = primary_id && core.local.summary.is_current;
+  const bool has_recovered = core.view.find_primary() && core.local.summary.is_current;
   if (!has_recovered && core.clock.get_now() < recovery_deadline) return;
   const RequestResult failure{RequestOutcome::kUnavailable,
                               "no recovery view started: it needs two running voters; start a second, even with an "
                               "empty data directory, and try again"};
   view_change_initiator.force_recovery(kNever);
-  // A primary of wire version 1 stops waiting by itself.
-  const bool awaits_operator = has_recovered && core.peers.get_peer(*primary_id).summary.wire_version.has_value() &&
-                               core.store.get_state().awaited_nodes.any();
+  const bool awaits_operator = has_recovered && core.store.get_state().awaited_nodes.any();
   for (const RequestId request : std::exchange(recovery_requests, {})) {
     const auto complete = [this, request](const RequestResult& result) {
       core.environment.complete_request(request, result);

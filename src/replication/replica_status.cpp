@@ -61,7 +61,6 @@ Status Replica::get_status(Instant now) const {
       .is_mirror_silent = parts_->health.get_lease().is_mirror_silent,
       .counters = core.counters,
   };
-  status.can_primary_edit_rules = status.primary && core.peers.get_peer(*status.primary).summary.wire_version;
   if (status.primary) status.is_under_pressure |= core.peers.get_peer(*status.primary).summary.is_under_pressure;
   for (const RosterEntry& node : core.peers.get_roster().nodes) {
     const Summary& summary = node.id == core.peers.get_local_id() ? self : core.peers.get_peer(node.id).summary;

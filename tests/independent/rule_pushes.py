@@ -62,7 +62,7 @@ protected = [
   {{ prefix = "{frames.IPV6_PREFIX}", services = {SERVICES} }},
   {{ prefix = "{frames.BACKGROUND_PREFIX}" }},
   {{ prefix = "{frames.BACKGROUND_IPV6_PREFIX}" }},
-  {{ prefix = "{frames.TRANSIENT_PREFIX}" }},
+  {{ prefix = "{frames.TRANSIENT_PREFIX}", services = "udp/{frames.GENERIC_PORT + 1}@short" }},
   {{ prefix = "{frames.OBSERVE_PREFIX}", mode = "observe" }},
   {{ prefix = "{frames.BYPASS_PREFIX}", mode = "bypass" }},
 ]

@@ -85,10 +85,10 @@ def test_limit_starts_with_a_session_whose_start_a_tracker_missed(cluster: Local
 def test_return_to_the_first_timeout_class_is_no_packet(create_cluster: Callable[..., LocalCluster]) -> None:
     cluster = create_cluster("--filters", 2)
 
-    def write_rules(version: int, class_name: str) -> Path:
+    def write_rules(version: int, class_name: str, other_class_name: str) -> Path:
         path = cluster.directory / "rules.toml"
         path.write_text(
-            f'version = {version}\ntimeouts = {{ udp = "60s", short = "60s" }}\n'
+            f'version = {version}\ntimeouts = {{ {class_name} = "60s", {other_class_name} = "59s" }}\n'
             f'protected = [{{ prefix = "198.51.100.0/24", services = "udp/*@{class_name}" }}]\n'
         )
         return path
@@ -97,14 +97,14 @@ def test_return_to_the_first_timeout_class_is_no_packet(create_cluster: Callable
         sessions = cluster.run_json("sessions", "history")["sessions"]
         return next((session for session in sessions if session["timeout_class"] == class_name), None)
 
-    write_rules(1, "udp")
+    write_rules(1, "udp", "short")
     cluster.start()
     mirror_flows(cluster, [(CLIENT, 1000)], [b"first", b"second"])
     wait_until(lambda: find_session("udp"))
     time.sleep(1.5)  # Each tracker samples the clock after the packets.
-    cluster.run("rules", "push", write_rules(2, "short"))
+    cluster.run("rules", "push", write_rules(2, "short", "udp"))
     wait_until(lambda: find_session("short"))
-    cluster.run("rules", "push", write_rules(3, "udp"))
+    cluster.run("rules", "push", write_rules(3, "udp", "short"))
     session = wait_until(lambda: find_session("udp"))
     assert session["last_activity_min"] == session["start"]
 

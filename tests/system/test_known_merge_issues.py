@@ -19,7 +19,8 @@ def import_rows(cluster: LocalCluster, *rows: str) -> None:
 
 def start_with_short_timeout(create_cluster: Callable[..., LocalCluster]) -> LocalCluster:
     cluster = create_cluster("--filters", 2)
-    rules = 'version = 1\ntimeouts.short = "4s"\nprotected = [{ prefix = "198.51.100.0/24", services = "udp/*" }]\n'
+    rules = 'version = 1\ntimeouts.short = "4s"\n'
+    rules += 'protected = [{ prefix = "198.51.100.0/24", services = "udp/*@short" }]\n'
     (cluster.directory / "rules.toml").write_text(rules)
     return cluster.start()
 

@@ -28,13 +28,13 @@ def test_a_later_edit_does_not_end_a_block_in_the_history_of_a_period(cluster: L
 def test_a_replaced_tracker_adds_no_block_of_another_server_to_the_history(
     cluster: LocalCluster, tmp_path: Path
 ) -> None:
-    body = '[timeouts]\nshort = "1s"\n[[rule]]\naction = "block"\ndestination = "198.51.100.99"\n'
+    body = '[timeouts]\nudp = "1s"\n[[rule]]\naction = "block"\ndestination = "198.51.100.99"\n'
     cluster.stop()  # A push would shorten the timeout only after the old one.
     shutil.rmtree(cluster.directory / "data")
     shutil.copy(write_rules(tmp_path, 1, body), cluster.directory / "rules.toml")
     cluster.start()
     sessions_path = tmp_path / "sessions.csv"
-    sessions_path.write_text(f"{HEADER}udp,{CLIENT},1000,198.51.100.7,1000,strong,short\n")
+    sessions_path.write_text(f"{HEADER}udp,{CLIENT},1000,198.51.100.7,1000,strong,udp\n")
     cluster.run("sessions", "import", sessions_path)
     wait_until(lambda: get_causes(cluster, "timeout"))
     wait_until(lambda: get_causes(cluster, "block") == [])

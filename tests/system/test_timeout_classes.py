@@ -1,11 +1,10 @@
-"""An existing session follows a push or an import that gives it another timeout class."""
+"""A session has at least the timeout of its service, and no push or import moves it to a shorter class."""
 
 import os
 import signal
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
 from local_cluster import LocalCluster, pause_process, wait_until
 
 HEADER = "protocol,client,client_port,server,server_port,proof,timeout_class\n"
@@ -37,20 +36,21 @@ def test_sessions_follow_their_service_and_a_longer_import(create_cluster: Calla
     write_rules(cluster, 1, ["tcp/21", "tcp/22", "tcp/23", "tcp/24"])
     cluster.start()
     import_sessions(cluster, {21: "tcp", 22: "tcp", 23: "tcp", 24: "udp"})
+    wait_until(lambda: get_classes_by_port(cluster) == {21: "tcp", 22: "tcp", 23: "tcp", 24: "tcp"})
 
     import_sessions(cluster, {21: "long", 23: "short"})
     wait_until(lambda: get_classes_by_port(cluster)[21] == "long")
     assert get_classes_by_port(cluster)[23] == "tcp"
 
     cluster.run("rules", "push", write_rules(cluster, 2, ["tcp/21", "tcp/22@long", "tcp/23@short", "tcp/24"]))
-    wait_until(lambda: get_classes_by_port(cluster) == {21: "long", 22: "long", 23: "short", 24: "udp"})
-    cluster.run("rules", "push", write_rules(cluster, 3, ["tcp/21@short", "tcp/22@long", "tcp/23", "tcp/24"]))
-    wait_until(lambda: get_classes_by_port(cluster) == {21: "long", 22: "long", 23: "tcp", 24: "udp"})
+    wait_until(lambda: get_classes_by_port(cluster) == {21: "long", 22: "long", 23: "tcp", 24: "tcp"})
+    cluster.run("rules", "push", write_rules(cluster, 3, ["tcp/21@short", "tcp/22", "tcp/23", "tcp/24@long"]))
+    wait_until(lambda: get_classes_by_port(cluster) == {21: "long", 22: "long", 23: "tcp", 24: "long"})
 
 
 def test_import_with_a_higher_proof_keeps_the_longer_class(create_cluster: Callable[..., LocalCluster]) -> None:
     cluster = create_cluster("--filters", 1)
-    write_rules(cluster, 1, ["tcp/21", "tcp/22"])
+    write_rules(cluster, 1, ["tcp/21@short", "tcp/22"])
     cluster.start()
     import_sessions(cluster, {21: "tcp", 22: "tcp"}, "weak")
     import_sessions(cluster, {21: "short", 22: "long"})
@@ -58,55 +58,25 @@ def test_import_with_a_higher_proof_keeps_the_longer_class(create_cluster: Calla
     assert get_classes_by_port(cluster) == {21: "tcp", 22: "long"}
 
 
-def list_marker_paths(cluster: LocalCluster) -> list[Path]:
-    return [directory / "timeout-classes" for directory in cluster.directory.glob("data/tracker-*")]
-
-
-def wait_for_completed_moves(cluster: LocalCluster, version: int) -> None:
-    expected = f"seawall-timeout-classes-v1 {version}\n"
-    wait_until(lambda: {path.exists() and path.read_text() for path in list_marker_paths(cluster)} == {expected})
-
-
-def test_restart_keeps_the_class_of_an_import_after_a_move(create_cluster: Callable[..., LocalCluster]) -> None:
+def test_restart_completes_a_move_that_no_voter_saw(create_cluster: Callable[..., LocalCluster]) -> None:
     cluster = create_cluster("--filters", 1)
-    write_rules(cluster, 1, ["tcp/21"])
+    write_rules(cluster, 1, ["tcp/21", "tcp/22@long"])
     cluster.start()
-    cluster.run("rules", "push", write_rules(cluster, 2, ["tcp/21@long"]))
-    wait_for_completed_moves(cluster, 2)
-    import_sessions(cluster, {21: "short"})
+    import_sessions(cluster, {21: "tcp", 22: "long"})
     cluster.stop()
-    cluster.start()
-    # The marker of this version follows any scan that the restart has caused.
-    cluster.run("rules", "push", write_rules(cluster, 3, ["tcp/21@long", "tcp/22"]))
-    wait_for_completed_moves(cluster, 3)
-    assert get_classes_by_port(cluster) == {21: "short"}
+    saved_images = {path: path.read_bytes() for path in cluster.directory.glob("data/tracker-*/image*")}
+    assert len(saved_images) >= 3
 
-
-def restart_during_a_move(cluster: LocalCluster, old_class: str, new_class: str) -> None:
-    write_rules(cluster, 1, [f"tcp/21@{old_class}"])
     cluster.start()
-    cluster.run("rules", "push", write_rules(cluster, 2, [f"tcp/21@{new_class}"]))
-    # No process that has run version 1 may see the import below.
+    for version in range(2, 9):
+        cluster.run("rules", "push", write_rules(cluster, version, ["tcp/21@long", "tcp/22", f"tcp/{100 + version}"]))
     cluster.stop()
+    for path in list(cluster.directory.glob("data/tracker-*/image*")):
+        path.unlink()
+    for path, content in saved_images.items():
+        path.write_bytes(content)  # The table that an interrupted scan leaves.
     cluster.start()
-    import_sessions(cluster, {21: old_class})  # The state that an interrupted scan leaves.
-    cluster.stop()
-    for path in list_marker_paths(cluster):
-        path.write_text("seawall-timeout-classes-v1 1\n")
-    cluster.start()
-
-
-def test_restart_completes_a_move_to_a_longer_class(create_cluster: Callable[..., LocalCluster]) -> None:
-    cluster = create_cluster("--filters", 1)
-    restart_during_a_move(cluster, "tcp", "long")
-    wait_until(lambda: get_classes_by_port(cluster) == {21: "long"})
-
-
-@pytest.mark.xfail(reason="the rule history does not say whether a scan had ended", strict=True)
-def test_restart_completes_a_move_to_a_shorter_class(create_cluster: Callable[..., LocalCluster]) -> None:
-    cluster = create_cluster("--filters", 1)
-    restart_during_a_move(cluster, "long", "tcp")
-    wait_until(lambda: get_classes_by_port(cluster) == {21: "tcp"}, timeout_seconds=6)
+    wait_until(lambda: get_classes_by_port(cluster) == {21: "long", 22: "long"})
 
 
 def test_closing_a_port_shortens_no_timeout(create_cluster: Callable[..., LocalCluster]) -> None:
@@ -115,39 +85,23 @@ def test_closing_a_port_shortens_no_timeout(create_cluster: Callable[..., LocalC
     cluster.start()
     import_sessions(cluster, {21: "long", 22: "short", 23: "tcp"})
     cluster.run("rules", "push", write_rules(cluster, 2, ["tcp/23@long"]))
-    wait_for_completed_moves(cluster, 2)
-    assert get_classes_by_port(cluster) == {21: "long", 22: "tcp", 23: "long"}
+    wait_until(lambda: get_classes_by_port(cluster) == {21: "long", 22: "tcp", 23: "long"})
     cluster.run("rules", "push", write_rules(cluster, 3, ["tcp/22@long", "tcp/23@long"]))
     wait_until(lambda: get_classes_by_port(cluster) == {21: "long", 22: "long", 23: "long"})
 
 
-def test_restart_completes_a_move_that_many_edits_followed(create_cluster: Callable[..., LocalCluster]) -> None:
-    cluster = create_cluster("--filters", 1)
-    write_rules(cluster, 1, ["tcp/21"])
-    cluster.start()
-    for version in range(2, 9):
-        cluster.run("rules", "push", write_rules(cluster, version, ["tcp/21@long", f"tcp/{100 + version}"]))
-    wait_for_completed_moves(cluster, 8)
-    import_sessions(cluster, {21: "tcp"})  # The state that an interrupted scan leaves.
-    cluster.stop()
-    for path in list_marker_paths(cluster):
-        path.write_text("seawall-timeout-classes-v1 1\n")
-    cluster.start()
-    wait_until(lambda: get_classes_by_port(cluster) == {21: "long"})
-
-
 def test_returning_voter_keeps_the_class_of_an_import(create_cluster: Callable[..., LocalCluster]) -> None:
     cluster = create_cluster("--filters", 1)
-    write_rules(cluster, 1, ["tcp/21@long"])
+    write_rules(cluster, 1, ["tcp/21@long", "tcp/22"])
     cluster.start()
-    wait_for_completed_moves(cluster, 1)
     pid = cluster.get_nodes()["tracker-3"]["pid"]
     pause_process(pid)
     try:
-        cluster.run("rules", "push", write_rules(cluster, 2, ["tcp/21@short"]))
-        wait_until(lambda: sum(path.read_text().endswith(" 2\n") for path in list_marker_paths(cluster)) == 2)
-        import_sessions(cluster, {21: "long"})
+        cluster.run("rules", "push", write_rules(cluster, 2, ["tcp/21@short", "tcp/22"]))
+        import_sessions(cluster, {21: "long", 22: "tcp"})
     finally:
         os.kill(pid, signal.SIGCONT)
-    wait_for_completed_moves(cluster, 2)
-    assert get_classes_by_port(cluster) == {21: "long"}
+    cluster.wait_until_ready()
+    cluster.run("rules", "push", write_rules(cluster, 3, ["tcp/21@short", "tcp/22@long"]))
+    wait_until(lambda: get_classes_by_port(cluster)[22] == "long")
+    assert get_classes_by_port(cluster) == {21: "long", 22: "long"}

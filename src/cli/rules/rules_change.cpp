@@ -89,7 +89,7 @@ void RuleChange::push_spec(const rules::Spec& spec) {
   }
   const Bytes encoded = rules::encode(spec);
   print_result(send_request({.path = options_.is_dry_run ? "/v1/rules/dry-run" : "/v1/rules",
-                             .query = client_.make_push_query(spec),
+                             .query = make_push_query(spec),
                              .body = to_string_view(encoded),
                              .content_type = kBinaryContentType}));
 }

@@ -37,13 +37,9 @@ std::vector<nlohmann::json> query_all_nodes(const std::vector<AdminClient>& clie
   return replies;
 }
 
-/// Only a node that reads rule format 2 checks hazards, keeps edits in a push and recognizes a repeated request.
-bool has_rule_editor(const nlohmann::json& status) { return status.value("rule_format", 1) >= 2; }
-
-bool is_ready_editor(const AdminClient& client) {
+bool is_ready(const AdminClient& client) {
   try {
-    const nlohmann::json status = client.get_json("/v1/status", {}, kQuickTimeout);
-    return status.at("state") == "ready" && has_rule_editor(status);
+    return client.get_json("/v1/status", {}, kQuickTimeout).at("state") == "ready";
   } catch (const Error&) {
     return false;
   }
@@ -64,33 +60,29 @@ RulesClient::RulesClient(const CommonOptions& options) : nodes_(options.load_con
 
 const AdminClient& RulesClient::select_node() {
   for (size_t index = 0; selected_ == nullptr && index < clients_.size(); ++index) {
-    if (nodes_[index].role == Role::kTracker && is_ready_editor(clients_[index])) selected_ = &clients_[index];
+    if (nodes_[index].role == Role::kTracker && is_ready(clients_[index])) selected_ = &clients_[index];
   }
   if (selected_ == nullptr) {
     const std::vector<nlohmann::json> statuses = query_all_nodes(clients_, "/v1/status");
     const auto best = std::ranges::max_element(statuses, {}, [](const nlohmann::json& status) {
-      if (status.is_null()) return std::tuple(false, false, false, uint64_t{0});
-      return std::tuple(true, status.at("state") == "ready", has_rule_editor(status),
-                        status.at("rule_version").get<uint64_t>());
+      if (status.is_null()) return std::tuple(false, false, uint64_t{0});
+      return std::tuple(true, status.at("state") == "ready", status.at("rule_version").get<uint64_t>());
     });
     selected_ = &clients_[best - statuses.begin()];
-    has_editor_ = has_rule_editor(*best);
   }
   return *selected_;
 }
 
-HttpQuery RulesClient::make_push_query(const rules::Spec& spec) {
+HttpQuery make_push_query(const rules::Spec& spec) {
   const rules::ReplacedItems& items = spec.replaced_items;
-  if ((!items.is_incomplete && items.unrecorded_version == 0) || !has_editor()) return {};
+  if (!items.is_incomplete && items.unrecorded_version == 0) return {};
   return {{"incomplete", items.is_incomplete ? "1" : "0"},
           {"unrecorded_version", std::to_string(items.unrecorded_version)}};
 }
 
 rules::Spec RulesClient::fetch_active_spec() { return download_spec(select_node(), {}); }
 
-rules::Spec RulesClient::fetch_running_spec() {
-  return download_spec(select_node(), has_editor() ? HttpQuery{{"local", "1"}} : HttpQuery{});
-}
+rules::Spec RulesClient::fetch_running_spec() { return download_spec(select_node(), {{"local", "1"}}); }
 
 rules::Spec RulesClient::fetch_spec(uint64_t version) {
   return rules::decode(to_byte_view(fetch_rules(version, "binary")));
@@ -118,14 +110,9 @@ const AdminClient& RulesClient::select_holder(uint64_t version) {
 bool RulesClient::select_next_node(size_t& index) {
   while (index < clients_.size()) {
     selected_ = &clients_[index++];
-    if (is_ready_editor(*selected_)) return true;
+    if (is_ready(*selected_)) return true;
   }
   return false;
-}
-
-bool RulesClient::has_editor() {
-  select_node();
-  return has_editor_;
 }
 
 RuleHistory RulesClient::fetch_history() const {
@@ -147,11 +134,7 @@ RuleHistory RulesClient::fetch_history() const {
 
 nlohmann::json RulesClient::post_change(AdminRequest request) {
   request.timeout = kChangeTimeout;
-  if (has_editor()) {
-    request.query["request_id"] = std::to_string(rules::draw_request_id());
-  } else {
-    request.query.erase("confirm");
-  }
+  request.query["request_id"] = std::to_string(rules::draw_request_id());
   std::string failure;
   try {
     return select_node().request_json(request);
@@ -162,9 +145,7 @@ nlohmann::json RulesClient::post_change(AdminRequest request) {
   }
   try {
     selected_ = nullptr;
-    // A cluster with a node of wire version 1 keeps no request ids, and could apply the change twice.
-    if (select_node().get_json("/v1/status").value("cluster_wire_version", 1) >= 2)
-      return select_node().request_json(request);
+    return select_node().request_json(request);
   } catch (const Error& error) {
     failure += fmt::format("; at the next attempt: {}", error.what());
   }

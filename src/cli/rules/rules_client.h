@@ -37,8 +37,6 @@ class RulesClient {
   const AdminClient& select_holder(uint64_t version);
   /// Selects the first ready node from `index` on, and advances `index` past it. Returns false if there is none.
   bool select_next_node(size_t& index);
-  /// Returns false if the selected node reads only rule format 1. Such a node is selected last.
-  bool has_editor();
 
   rules::Spec fetch_active_spec();
   /// Returns the set that the selected node runs, which needs no quorum and may be outdated.
@@ -51,14 +49,14 @@ class RulesClient {
 
   /// Returns the reply to a request that makes a version. If the node fails, repeats it once at another.
   nlohmann::json post_change(AdminRequest request);
-  /// Returns the parameters that carry what the binary form of `spec` lacks.
-  HttpQuery make_push_query(const rules::Spec& spec);
 
  private:
   std::vector<NodeConfig> nodes_;
   std::vector<AdminClient> clients_;
   const AdminClient* selected_ = nullptr;
-  bool has_editor_ = true;
 };
+
+/// Returns the parameters that carry what the binary form of `spec` lacks.
+HttpQuery make_push_query(const rules::Spec& spec);
 
 }  // namespace seawall

@@ -82,8 +82,8 @@ json compare_specs(const rules::Spec& old_spec, const rules::Spec& new_spec) {
 /// With `is_push`, reports only what a push of `spec` would change, and so omits the edits that it keeps.
 json compare_with_active(const CommonOptions& options, const rules::Spec& spec, bool is_push) {
   RulesClient client(options);
-  if (!is_push || !client.has_editor()) return compare_specs(client.fetch_active_spec(), spec);
-  HttpQuery query = client.make_push_query(spec);
+  if (!is_push) return compare_specs(client.fetch_active_spec(), spec);
+  HttpQuery query = make_push_query(spec);
   query["sessions"] = "0";
   const json reply =
       client.select_node().request_json({"POST", "/v1/rules/dry-run", query, to_string_view(rules::encode(spec)),

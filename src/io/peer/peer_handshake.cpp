@@ -70,9 +70,6 @@ bool is_closed_by_peer(asio::ip::tcp::socket& socket) {
 asio::awaitable<void> authenticate(PeerConnection& connection, PeerPreamble preamble) {
   PeerSession& session = connection.get_session();
   co_await repeat_step(connection, [&session] { return session.continue_handshake(); });
-  if (preamble.is_soft_state != 0 && !session.has_wire_version_2()) {
-    throw UnsupportedChannel("the peer has no soft-state channel");
-  }
   session.write({reinterpret_cast<const uint8_t*>(&preamble), sizeof(preamble)});
   co_await connection.send_output();
   PeerPreamble echo;

@@ -60,19 +60,12 @@ struct PeerPreamble {
   /// The source's own peer address, which tells a replaced machine from its replacement.
   Address source_address;
   uint32_t source_port = 0;
-  /// 1 turns the bulk channel into Channel::kSoftState. A node of wire version 1 ignores it, where it would log an
-  /// unknown channel as a refusal; the source then closes the connection before it repeats the preamble.
+  /// 1 turns the bulk channel into Channel::kSoftState.
   uint32_t is_soft_state = 0;
 
   replication::Channel get_channel() const { return is_soft_state != 0 ? replication::Channel::kSoftState : channel; }
 
   bool operator==(const PeerPreamble&) const = default;
-};
-
-/// The peer runs a build without the requested channel.
-class UnsupportedChannel : public Error {
- public:
-  using Error::Error;
 };
 
 /// Authenticates both ends of a connection. The pre-shared key needs no certificate, and so no wall clock.

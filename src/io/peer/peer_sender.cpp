@@ -24,7 +24,7 @@ constexpr size_t kWriteSize = size_t{256} << 10;
 
 void encrypt_messages(const std::vector<replication::SharedBytes>& messages, PeerSession& session) {
   for (const replication::SharedBytes& message : messages) {
-    if (session.has_wire_version_2()) {
+    if (session.has_wire_version_3()) {
       session.write_message(*message);
     } else if (const replication::SharedBytes downgraded = replication::downgrade_message(message)) {
       session.write_message(*downgraded);
@@ -126,8 +126,6 @@ asio::awaitable<void> PeerSender::run_connection() {
     is_refused = true;
     if (!std::exchange(has_logged_refusal_, true))
       spdlog::warn("cannot talk to node id {}: {}", target_, refusal.what());
-  } catch (const UnsupportedChannel&) {
-    is_refused = true;
   } catch (const std::exception& error) {
     spdlog::debug("the connection to node id {} failed: {}", target_, error.what());
   }

@@ -39,7 +39,7 @@ const BIO_METHOD* get_output_method() {
 }  // namespace
 
 static void configure_negotiation(SSL_CTX* context) {
-  static constexpr auto kProtocols = std::to_array<uint8_t>({9, 's', 'e', 'a', 'w', 'a', 'l', 'l', '/', '2'});
+  static const ByteView kProtocols = to_byte_view("\x09seawall/3\x09seawall/2");
   SSL_CTX_set_alpn_protos(context, kProtocols.data(), kProtocols.size());
   const auto select_protocol = [](SSL*, const uint8_t** selected, uint8_t* selected_size, const uint8_t* offered,
                                   unsigned offered_size, void*) {
@@ -50,12 +50,14 @@ static void configure_negotiation(SSL_CTX* context) {
   SSL_CTX_set_alpn_select_cb(context, select_protocol, nullptr);
 }
 
-bool PeerSession::has_wire_version_2() const {
+static std::string_view get_selected_protocol(const SSL* tls) {
   const uint8_t* protocol = nullptr;
   unsigned protocol_size = 0;
-  SSL_get0_alpn_selected(tls_.get(), &protocol, &protocol_size);
-  return protocol_size != 0;
+  SSL_get0_alpn_selected(tls, &protocol, &protocol_size);
+  return to_string_view({protocol, protocol_size});
 }
+
+bool PeerSession::has_wire_version_3() const { return get_selected_protocol(tls_.get()) == "seawall/3"; }
 
 void PeerSession::configure_context(SSL_CTX* context) {
   // These callbacks imply SHA-256 in TLS 1.3. The key exchange still adds ECDHE, for forward secrecy.
@@ -147,6 +149,8 @@ bool PeerSession::continue_handshake() {
     return false;
   }
   if (SSL_session_reused(tls_.get()) != 1) throw PeerRefusal("the peer did not use the cluster key");
+  if (get_selected_protocol(tls_.get()).empty())
+    throw PeerRefusal("the peer runs commit 1fad856 or an earlier one; upgrade the cluster to commit 6a3d1eb first");
   constexpr std::string_view kLabel = "EXPERIMENTAL seawall key proof";
   if (SSL_export_keying_material(tls_.get(), binding_.data(), binding_.size(), kLabel.data(), kLabel.size(), nullptr, 0,
                                  0) != 1) {

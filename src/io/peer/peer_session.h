@@ -40,16 +40,16 @@ class PeerSession {
 
   // The calls that read throw a PeerRefusal on invalid input, and another Error when the connection ends.
 
-  /// Returns false if it needs more input. Throws a PeerRefusal unless the peer has the pre-shared key.
+  /// Returns false if it needs more input. Throws a PeerRefusal unless the peer has the pre-shared key and a
+  /// common wire version.
   bool continue_handshake();
   /// Fills the front of `buffer` and removes that part from it. Returns false if the rest has not arrived.
   bool read(std::span<uint8_t>& buffer);
   /// Returns the next message once all of it has arrived.
   std::optional<Bytes> read_message();
 
-  /// After the handshake: returns false if the peer reads only wire version 1. The negotiation is TLS ALPN (RFC 7301),
-  /// which such a peer ignores.
-  bool has_wire_version_2() const;
+  /// After the handshake: returns false if the peer reads only wire version 2. The negotiation is TLS ALPN (RFC 7301).
+  bool has_wire_version_3() const;
 
   void write(ByteView plaintext);
   /// Small messages share a TLS record, so they reach the output only with flush_messages.

@@ -1,13 +1,11 @@
 #include "node/admin/rule_changer.h"
 
 #include <ctime>
-#include <thread>
 
 #include "io/clock.h"
 #include "node/admin/rule_history.h"
 #include "node/admin/rules_endpoints.h"
 #include "node/replica/rule_batch_editor.h"
-#include "replication/model/timing.h"
 #include "rules/changes/hazards.h"
 #include "rules/changes/push_merge.h"
 #include "rules/formats/codec.h"
@@ -20,18 +18,11 @@ using rules::ChangeResult;
 using rules::ChangeStatus;
 using rules::needs_session_check;
 
-constexpr int kPushAttemptCountMax = 100;
-constexpr std::chrono::milliseconds kPushRetryDelay{50};
-constexpr std::chrono::seconds kPushQueueTimeout{10};
 constexpr std::chrono::milliseconds kRoundTripTimeout{200};
 /// Below the timeout of `seawall rules`, so that no change is applied after the command has failed.
 constexpr std::chrono::seconds kHazardScanTimeout{25};
 /// An outdated check is repeated only if this much of kHazardScanTimeout remains.
 constexpr std::chrono::seconds kRecheckTimeMin{5};
-
-uint32_t get_format_max(const replication::Status& status) {
-  return status.cluster_wire_version == replication::kFirstWireFormatVersion ? 1 : rules::kRuleFormatVersion;
-}
 
 /// A restarted node has its set on disk before it runs it. Only the primary can tell that the cluster has none.
 bool may_cluster_have_rules(const replication::Status& status) {
@@ -57,7 +48,6 @@ ChangeResult RuleChanger::submit_request(ChangeRequest request, bool may_be_repe
   const replication::Status status = get_status();
   if (status.running_rule_version == 0) return push_first_rules(request, status, response);
   const Instant deadline = read_clock() + kHazardScanTimeout;
-  request.has_format1_node = get_format_max(status) == 1;
   const bool is_check_needed = needs_session_check(request.operation, api_.get_context().get_rules()->get_spec());
   // The primary's set may be newer, and need a check that this node's does not.
   for (bool is_check_outdated = false;; is_check_outdated = true) {
@@ -66,9 +56,6 @@ ChangeResult RuleChanger::submit_request(ChangeRequest request, bool may_be_repe
       // Only the primary knows whether it has accepted an earlier copy.
       if (!may_be_repeated) refuse_hazards(request.session_check);
     }
-    if (request.has_format1_node && !wait_for_primary().can_primary_edit_rules)
-      return push_edited_rules(std::move(request), response);
-
     request.known_version = load_rule_version(api_).id.version;
     ChangeResult result = send_to_primary(request, response);
     if (result.status == ChangeStatus::kCheckOutdated && read_clock() < deadline - kRecheckTimeMin) continue;
@@ -131,7 +118,6 @@ rules::SessionCheck RuleChanger::check_sessions(ChangeRequest request, Instant d
   // The change may replace a pending set that can never be activated.
   wait_for_current_rules(api_, /*ignores_pending_set=*/true);
   request.session_check.reset();
-  request.has_format1_node = false;
   request.expected_version.reset();  // This node may not run that version yet.
   Preview preview = preview_request(std::move(request));
   const auto check_deadline = [&](double fraction) {
@@ -161,76 +147,19 @@ ChangeResult RuleChanger::push_first_rules(const ChangeRequest& request, const r
   rules::Spec spec = rules::decode(push->encoded_spec);
   if (!push->encoded_log.empty()) rules::decode_change_log(push->encoded_log, spec);  // Restores `[edited]`.
   spec.replaced_items.is_incomplete = push->has_unknown_origins;
-  rules::require_format(spec, get_format_max(status));
   rules::require_spare_versions(spec.version, status.stored_rule_version);
-  push_rule_set({{spec.version},
-                 request.author,
-                 std::time(nullptr),
-                 std::make_shared<const Bytes>(push->encoded_spec),
-                 std::make_shared<const Bytes>(rules::encode_change_log(rules::make_initial_log(spec), spec))},
-                /*expected_version=*/0, response);
-  return {.status = ChangeStatus::kApplied, .version = spec.version, .server_count = spec.servers.size()};
-}
-
-ChangeResult RuleChanger::push_edited_rules(ChangeRequest request, HttpResponse& response) {
-  // Such a primary keeps no change log, which the detection of a repeated request or an outdated check needs.
-  refuse_hazards(std::exchange(request.session_check, std::nullopt));
-  std::unique_lock lock(push_mutex_, kPushQueueTimeout);
-  if (!lock) {
-    throw HttpError(kHttpUnavailable,
-                    fmt::format("earlier changes took over {} s, so this one was not applied; check `seawall status`",
-                                kPushQueueTimeout.count()));
-  }
-  for (int attempt = 1;; ++attempt, std::this_thread::sleep_for(kPushRetryDelay)) {
-    rules::RuleEditor editor = open_rule_editor(load_rule_version(api_));
-    request.known_version = editor.get_spec().version;
-    ChangeResult result = editor.apply_request(request, std::time(nullptr));
-    require_change_success(result);
-    try {
-      if (editor.get_spec().version != request.known_version) {
-        editor.raise_version(get_status().stored_rule_version + 1);  // A lost set may have used the next number.
-        result.version = editor.get_spec().version;
-        replication::RuleSet edited = encode_edited_rules(editor);
-        edited.change_log = nullptr;  // The primary would drop it, so the nodes would disagree.
-        push_rule_set(edited, request.known_version, response);
-      } else if (const replication::Status status = get_status(); status.health != replication::Health::kReady) {
-        throw HttpError(kHttpUnavailable,
-                        "this node is not ready, so its rule set may be outdated; see `seawall status`");
-      } else if (status.stored_rule_version > request.known_version) {
-        throw HttpError(kHttpConflict, "a newer rule set is not active yet; see `seawall rules history`");
-      } else {
-        // Such a primary cannot be asked whether the request that made this version still waits for a ready filter.
-        lock.unlock();
-        std::this_thread::sleep_for(replication::kRuleAcknowledgementWait);
-      }
-      return result;
-    } catch (const HttpError& error) {
-      if (error.get_status() != kHttpConflict || attempt == kPushAttemptCountMax || api_.is_stopping()) throw;
-    }
-  }
-}
-
-void RuleChanger::push_rule_set(const replication::RuleSet& rule_set, uint64_t expected_version,
-                                HttpResponse& response) {
-  const replication::RulePush push{.version = rule_set.id.version,
-                                   .expected_version = expected_version,
-                                   .author = rule_set.author,
-                                   .push_time = rule_set.push_time,
-                                   .content = rule_set.content,
-                                   .change_log = rule_set.change_log};
+  const replication::RulePush first_push{
+      .version = spec.version,
+      .expected_version = 0,
+      .author = request.author,
+      .push_time = std::time(nullptr),
+      .content = std::make_shared<const Bytes>(push->encoded_spec),
+      .change_log = std::make_shared<const Bytes>(rules::encode_change_log(rules::make_initial_log(spec), spec))};
   const auto is_cancelled = make_disconnect_check(response);
   api_.run_request([&](replication::Replica& replica, replication::RequestId id, Instant now) {
-    replica.push_rules(id, push, now, is_cancelled);
+    replica.push_rules(id, first_push, now, is_cancelled);
   });
-}
-
-replication::Status RuleChanger::wait_for_primary() {
-  for (const Instant deadline = read_clock() + replication::kProgressTimeout; read_clock() < deadline;) {
-    if (replication::Status status = get_status(); status.primary) return status;
-    std::this_thread::sleep_for(kPushRetryDelay);
-  }
-  throw HttpError(kHttpUnavailable,
-                  "no primary answered: the cluster needs two voting trackers; check `seawall status`");
+  return {.status = ChangeStatus::kApplied, .version = spec.version, .server_count = spec.servers.size()};
 }
 
 replication::Status RuleChanger::get_status() {

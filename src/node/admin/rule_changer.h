@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <memory>
-#include <mutex>
 
 #include "node/admin/admin_api.h"
 #include "node/admin/impact_scan.h"
@@ -40,15 +39,10 @@ class RuleChanger {
   /// Activates a push without a merge, if the primary confirms that the cluster has no rule set.
   rules::ChangeResult push_first_rules(const rules::ChangeRequest& request, const replication::Status& status,
                                        HttpResponse& response);
-  /// Applies the request here and pushes the result by compare-and-swap, which a primary of wire version 1 accepts.
-  rules::ChangeResult push_edited_rules(rules::ChangeRequest request, HttpResponse& response);
-  void push_rule_set(const replication::RuleSet& rule_set, uint64_t expected_version, HttpResponse& response);
-  replication::Status wait_for_primary();
   replication::Status get_status();
 
   AdminApi& api_;
   ImpactScanner scanner_{std::chrono::seconds{10}};
-  std::timed_mutex push_mutex_;  ///< Keeps this node's calls of push_edited_rules from conflicting with each other.
 };
 
 /// Throws the HttpError for a result that is not a success.

@@ -7,6 +7,7 @@
 #include "node/admin/endpoints.h"
 #include "node/admin/session_queries.h"
 #include "replication/replica.h"
+#include "rules/changes/class_change.h"
 #include "rules/formats/session_file.h"
 #include "rules/lookup/rule_set.h"
 #include "session/entry_codec.h"
@@ -146,6 +147,7 @@ void import_sessions(AdminApi& api, const HttpRequest& request, HttpResponse& re
   const size_t unprotected_count = std::erase_if(entries, [&](const SessionEntry& entry) {
     return !rule_set->is_protected(entry.key.server) || rule_set->is_protected(entry.key.remote);
   });
+  for (SessionEntry& entry : entries) rules::raise_timeout_class(*rule_set, entry);
   const size_t submitted_count = entries.size();
   refresh_entries(api, entries);
   establish_entries(api, rule_set->get_spec().timeouts, entries);

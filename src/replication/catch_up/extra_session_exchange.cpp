@@ -118,7 +118,7 @@ void ExtraSessionExchange::restart_outdated_transfers() {
 bool ExtraSessionExchange::must_fetch_from(NodeId node) const {
   const Summary& summary = peers_.get_peer(node).summary;
   return node != peers_.get_local_id() && summary.has_extra_sessions && summary.is_verified && !summary.is_current &&
-         summary.wire_version && store_.is_verified() && summary.applied.view == store_.get_applied().view;
+         store_.is_verified() && summary.applied.view == store_.get_applied().view;
 }
 
 bool ExtraSessionExchange::has_only_copies(NodeId node) const {

@@ -14,7 +14,7 @@ static_assert(kDonorSearchInterval < kPeerTimeout);
 /// Trackers without a vote poll each other only to test the links that their flow summaries take.
 constexpr Duration kLinkTestInterval = 2 * kPollInterval;
 
-Version2Field<std::vector<uint64_t>> omit_if_empty(const std::vector<uint64_t>& set_ids) {
+std::optional<std::vector<uint64_t>> omit_if_empty(const std::vector<uint64_t>& set_ids) {
   if (set_ids.empty()) return {};
   return set_ids;
 }

@@ -58,10 +58,7 @@ NodeSet PeerTable::find_other_used_filters() const {
   for (const NodeId filter : filters_) filters.set(filter, filters.test(filter) && is_answering(filter));
   // A filter polls only some other filters at a time, but a voter hears them all.
   for (const NodeId voter : voters_) {
-    if (!is_answering(voter)) continue;
-    const SiteHealth& site = get_peer(voter).site;
-    if (!site.used_filters && site.ready_filter_count > 0) filters |= filter_set_;
-    filters |= site.used_filters.value_or(NodeSet());
+    if (is_answering(voter)) filters |= get_peer(voter).site.used_filters.value_or(NodeSet());
   }
   return filters.reset(local_id_);
 }
@@ -94,7 +91,7 @@ uint8_t PeerTable::find_lowest_wire_version() const {
     const Summary& summary = get_peer(node.id).summary;
     // Only voters and their peers hear each other all the time. Another node may have been upgraded since.
     if (!is_voter(local_id_) && !is_voter(node.id) && !is_reachable(node.id)) continue;
-    if (summary.incarnation != 0) version = std::min(version, summary.wire_version.value_or(kFirstWireFormatVersion));
+    version = std::min(version, summary.wire_version.value_or(version));
   }
   return version;
 }

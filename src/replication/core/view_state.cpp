@@ -32,7 +32,6 @@ void ViewState::adopt_roster(Roster roster, bool lists_this_node) {
 
 void ViewState::record_summary(NodeId source, const Summary& summary) {
   peers_.record_summary(source, summary);
-  if (peers_.is_voter(source)) update_version_1_voter_time(source == peers_.get_local_id() && summary.is_current);
   if (source == peers_.get_local_id()) return;
   record_fence(summary.fence);
   // Other nodes are fenced only by a recovery view or by the log, so that a failed election does not unready them.
@@ -40,19 +39,6 @@ void ViewState::record_summary(NodeId source, const Summary& summary) {
   if (!summary.is_leader() || !peers_.is_voter(source) || summary.fence < fence_) return;
   const std::optional<NodeId> leader = find_leader();
   if (!leader || peers_.get_peer(*leader).summary.fence <= summary.fence) leader_ = source;
-}
-
-bool ViewState::has_wire_version_1(NodeId node) const {
-  const Summary& summary = peers_.get_peer(node).summary;
-  return summary.incarnation != 0 && !summary.wire_version;
-}
-
-void ViewState::update_version_1_voter_time(bool is_current) {
-  if (std::ranges::any_of(peers_.get_voters(), [this](NodeId voter) { return has_wire_version_1(voter); })) {
-    version_1_voter_time_ = clock_.get_now();
-  } else if (is_current && clock_.has_elapsed(version_1_voter_time_, kDiscoveryTime)) {
-    version_1_voter_time_ = kNever;
-  }
 }
 
 void ViewState::raise_fence(const View& view) {
@@ -110,18 +96,11 @@ std::optional<NodeId> ViewState::find_excluded_voter() const {
   return *std::ranges::find_if(voters, is_absent);
 }
 
-bool ViewState::is_excluded() const {
-  // A primary of wire version 1 does not readmit its backups when it starts a recovery view.
-  const auto suspends_exclusion = [this](NodeId voter) {
-    return has_wire_version_1(voter) && peers_.is_reachable(voter);
-  };
-  return find_excluded_voter() == peers_.get_local_id() &&
-         std::ranges::none_of(peers_.get_voters(), suspends_exclusion);
-}
+bool ViewState::is_excluded() const { return find_excluded_voter() == peers_.get_local_id(); }
 
 bool ViewState::holds_every_commit() const {
   const View& view = store_.get_stored().view;
-  const std::optional<NodeId> excluded = version_1_voter_time_ == kNever ? find_excluded_voter() : std::nullopt;
+  const std::optional<NodeId> excluded = find_excluded_voter();
   const bool is_in_every_commit = own_fences_.contains(view) || (excluded && excluded != peers_.get_local_id());
   // A backup may have applied this change, and the quorums of its roster need not intersect those of this node's.
   const auto changes_roster = [](const LogEntry& entry) {

@@ -30,7 +30,7 @@ class ViewState {
   /// Returns true if the fence is that of a recovery view, which this node answered and has not yet caught up with.
   [[nodiscard]] bool is_in_recovery() const { return recovery_fence_ == fence_; }
   /// Returns true if this voter is the only one that is no member. It then takes no part in commits or normal views, so
-  /// each of the other two knows that it has every commit. A reachable voter of wire version 1 suspends this.
+  /// each of the other two knows that it has every commit.
   [[nodiscard]] bool is_excluded() const;
   /// Returns true if nothing was committed without this voter, up to the highest fence that it has heard of.
   [[nodiscard]] bool holds_every_commit() const;
@@ -59,8 +59,6 @@ class ViewState {
 
  private:
   [[nodiscard]] std::optional<NodeId> find_excluded_voter() const;
-  [[nodiscard]] bool has_wire_version_1(NodeId node) const;
-  void update_version_1_voter_time(bool is_current);
   void adopt_roster(Roster roster, bool lists_this_node);
   void record_fence(const View& view);
 
@@ -76,9 +74,6 @@ class ViewState {
   Leadership leadership_ = Leadership::kNone;
   std::optional<NodeId> leader_;
   std::optional<View> recovery_fence_;
-  /// When a voter last had wire version 1, so that a non-member could acknowledge. It is kNever once this node has been
-  /// current after that.
-  Instant version_1_voter_time_ = kNever;
   uint64_t roster_revision_ = 0;
   std::optional<Version> removal_version_;
   bool was_in_replicated_roster_ = false;

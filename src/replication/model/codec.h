@@ -15,7 +15,7 @@
 #include "replication/model/options.h"
 #include "replication/model/roster.h"
 #include "replication/model/rule_set.h"
-#include "replication/model/version_2_field.h"
+#include "replication/model/version_3_field.h"
 
 namespace seawall::replication {
 
@@ -31,7 +31,7 @@ class Encoder {
   explicit Encoder(Bytes& output, uint8_t wire_version = kWireFormatVersion)
       : writer_(output), wire_version_(wire_version) {}
 
-  [[nodiscard]] bool has_version_2_field() const { return has_version_2_field_; }
+  [[nodiscard]] bool has_version_3_field() const { return has_version_3_field_; }
   void flush() { writer_.write_raw({pending_.data(), std::exchange(pending_size_, 0)}); }
 
   template <typename T>
@@ -61,9 +61,9 @@ class Encoder {
     if (value) write(*value);
   }
   template <typename T>
-  void write(const Version2Field<T>& value) {
-    if (wire_version_ == kFirstWireFormatVersion) return;
-    has_version_2_field_ = true;
+  void write(const Version3Field<T>& value) {
+    if (wire_version_ < kWireFormatVersion) return;
+    has_version_3_field_ = true;
     write(static_cast<const std::optional<T>&>(value));
   }
   template <typename T, size_t Size>
@@ -89,7 +89,7 @@ class Encoder {
   std::array<uint8_t, 256> pending_{};
   size_t pending_size_ = 0;
   uint8_t wire_version_;
-  bool has_version_2_field_ = false;
+  bool has_version_3_field_ = false;
 };
 
 /// Reads what Encoder wrote from untrusted input, and throws DecodeError. A ByteView points into the input. Each
@@ -123,8 +123,8 @@ class Decoder {
     if (reader_.read<bool>()) read(value.emplace());
   }
   template <typename T>
-  void read(Version2Field<T>& value) {
-    if (wire_version_ != kFirstWireFormatVersion) read(static_cast<std::optional<T>&>(value));
+  void read(Version3Field<T>& value) {
+    if (wire_version_ == kWireFormatVersion) read(static_cast<std::optional<T>&>(value));
   }
   template <typename T, size_t Size>
   void read(std::array<T, Size>& values) {

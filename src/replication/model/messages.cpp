@@ -14,28 +14,28 @@ static constexpr NodeKind get_last_value(NodeKind /*tag*/) { return NodeKind::kF
 static constexpr RequestOutcome get_last_value(RequestOutcome /*tag*/) { return RequestOutcome::kUnavailable; }
 static constexpr SubmitKind get_last_value(SubmitKind /*tag*/) { return SubmitKind::kAdopted; }
 
-static bool has_version_1_kind(const Message& message) {
-  constexpr size_t kLastKind = 19;
-  static_assert(std::is_same_v<std::variant_alternative_t<kLastKind, Message>, Response>);
+static bool has_version_2_kind(const Message& message) {
+  constexpr size_t kLastKind = 22;
+  static_assert(std::is_same_v<std::variant_alternative_t<kLastKind, Message>, ExtraSessionPart>);
   return message.index() <= kLastKind;
 }
 
 void append_message(const Message& message, Bytes& output) {
   const size_t version_offset = output.size();
   Encoder encoder(output);
-  encoder.write(kFirstWireFormatVersion);
+  encoder.write(kPreviousWireFormatVersion);
   encoder.write(message);
   encoder.flush();
-  if (encoder.has_version_2_field() || !has_version_1_kind(message)) output[version_offset] = kWireFormatVersion;
+  if (encoder.has_version_3_field() || !has_version_2_kind(message)) output[version_offset] = kWireFormatVersion;
 }
 
 SharedBytes downgrade_message(const SharedBytes& encoded) {
-  if (encoded->front() == kFirstWireFormatVersion) return encoded;
+  if (encoded->front() <= kPreviousWireFormatVersion) return encoded;
   const Message message = decode_message(*encoded);
-  if (!has_version_1_kind(message)) return nullptr;
+  if (!has_version_2_kind(message)) return nullptr;
   auto downgraded = std::make_shared<Bytes>();
-  Encoder encoder(*downgraded, kFirstWireFormatVersion);
-  encoder.write(kFirstWireFormatVersion);
+  Encoder encoder(*downgraded, kPreviousWireFormatVersion);
+  encoder.write(kPreviousWireFormatVersion);
   encoder.write(message);
   encoder.flush();
   return downgraded;

@@ -12,7 +12,7 @@
 #include "replication/model/records.h"
 #include "replication/model/state.h"
 #include "replication/model/unrelated_image.h"
-#include "replication/model/version_2_field.h"
+#include "replication/model/version_3_field.h"
 
 namespace seawall::replication {
 
@@ -59,37 +59,32 @@ struct Summary {
   RuleSetId active_rules;
   uint64_t loaded_rule_version = 0;
   uint64_t running_rule_version = 0;
-  Version2Field<uint8_t> wire_version;
-  Version2Field<Routing> routing;
+  std::optional<uint8_t> wire_version;
+  std::optional<Routing> routing;
   /// The flows that this process has confirmed from their handshakes. Absent with LocalState::is_mirror_unspread.
-  Version2Field<uint64_t> confirmed_flow_count;
+  std::optional<uint64_t> confirmed_flow_count;
   /// See ViewState::is_excluded.
-  Version2Field<bool> is_excluded;
-  Version2Field<bool> was_current;
-  Version2Field<RuleSetId> running_rules;
+  std::optional<bool> is_excluded;
+  std::optional<bool> was_current;
+  std::optional<RuleSetId> running_rules;
   /// The node is a primary whose InsertGate is open.
-  Version2Field<bool> accepts_inserts;
+  std::optional<bool> accepts_inserts;
   /// See Store::get_last_insert.
-  Version2Field<Version> last_insert;
-  Version2Field<ImageState> image_state;
+  std::optional<Version> last_insert;
+  std::optional<ImageState> image_state;
   /// See Store::get_retained_incarnation. Only a voter that is not intact, and has the newest rule set on disk, names
   /// one.
-  Version2Field<uint64_t> retained_incarnation;
+  std::optional<uint64_t> retained_incarnation;
   /// Set while the process is draining in order to exit.
-  Version2Field<StopKind> stop_kind;
+  std::optional<StopKind> stop_kind;
 
   [[nodiscard]] bool has_planned_drain() const {
     return is_draining && stop_kind.value_or(StopKind::kPlanned) == StopKind::kPlanned;
   }
   /// A survivor has been current in its present process, so its knowledge does not rest on a disk alone.
-  [[nodiscard]] bool is_survivor() const { return was_current.value_or(was_verified); }
+  [[nodiscard]] bool is_survivor() const { return was_current.value_or(false); }
   [[nodiscard]] bool can_vote() const { return is_intact && !is_excluded.value_or(false); }
-  /// Returns the id of the running rule set, which a summary of wire version 1 may not name.
-  [[nodiscard]] RuleSetId find_running_rules() const {
-    if (running_rules) return *running_rules;
-    if (active_rules.version == running_rule_version) return active_rules;
-    return disk_rules.version == running_rule_version ? disk_rules : RuleSetId{};
-  }
+  [[nodiscard]] RuleSetId find_running_rules() const { return running_rules.value_or(RuleSetId{}); }
   [[nodiscard]] uint64_t get_held_rule_version() const { return std::max(disk_rules.version, running_rule_version); }
   [[nodiscard]] bool is_leader() const { return leadership >= Leadership::kElecting; }
 };
@@ -104,9 +99,9 @@ struct ObserverReport {
   bool requests_leave = false;
   uint64_t max_sessions = 0;
   /// The nodes that this process has seen as members, and whose successors have not polled it. See RestartMonitor.
-  Version2Field<NodeSet> unrestarted_nodes;
+  std::optional<NodeSet> unrestarted_nodes;
   /// From a tracker without a vote, which the primary does not poll: its SiteHealth::usable_trackers.
-  Version2Field<NodeSet> usable_trackers;
+  std::optional<NodeSet> usable_trackers;
 };
 
 struct Subscription {
@@ -137,15 +132,15 @@ struct SiteHealth {
   uint32_t eligible_filter_count = 0;
   uint32_t serving_filter_count = 0;
   /// The lowest wire version among the nodes that the voter has heard.
-  Version2Field<uint8_t> wire_version;
+  std::optional<uint8_t> wire_version;
   /// The filters that the voter hears, and that have withdrawn from the routers for a planned drain.
-  Version2Field<NodeSet> drained_filters;
+  std::optional<NodeSet> drained_filters;
   /// See PeerTable::find_used_filters.
-  Version2Field<NodeSet> used_filters;
+  std::optional<NodeSet> used_filters;
   /// See PeerTable::find_unrouted_filters.
-  Version2Field<NodeSet> unrouted_filters;
+  std::optional<NodeSet> unrouted_filters;
   /// The highest version that the voter has heard a node run. It does not decrease when that node fails.
-  Version2Field<uint64_t> running_rule_version;
+  std::optional<uint64_t> running_rule_version;
 };
 
 struct Reply {
@@ -154,13 +149,13 @@ struct Reply {
   Instant poll_send_time;
   uint64_t digest = 0;  ///< At `summary.applied`.
   SiteHealth site;
-  Version2Field<UnrelatedImage> replaced_image;  ///< Sent only to a node that has not been verified yet.
+  std::optional<UnrelatedImage> replaced_image;  ///< Sent only to a node that has not been verified yet.
   std::optional<StreamStatus> stream;
-  Version2Field<std::vector<uint64_t>> extra_set_ids;   ///< See LocalState::extra_set_ids.
-  Version2Field<std::vector<uint64_t>> copied_set_ids;  ///< See LocalState::copied_set_ids.
+  std::optional<std::vector<uint64_t>> extra_set_ids;   ///< See LocalState::extra_set_ids.
+  std::optional<std::vector<uint64_t>> copied_set_ids;  ///< See LocalState::copied_set_ids.
 };
 
-/// Answers a process that the roster at `version` does not list at its address. Needs wire version 2.
+/// Answers a process that the roster at `version` does not list at its address.
 struct RemovalNotice {
   Version version;
 };
@@ -212,7 +207,7 @@ struct FenceAnswer {
   /// The newest version from which the node holds sessions, even during a snapshot. Unset for a disk image.
   Version merged;
   std::vector<ByteView> uncommitted_batch_messages;
-  Version2Field<ViewChain> chain;  ///< The ancestry of `summary.applied`.
+  std::optional<ViewChain> chain;  ///< The ancestry of `summary.applied`.
 };
 
 /// The primary has resigned and asks the receiver to start an election at once.
@@ -251,7 +246,7 @@ struct SnapshotEnd {
   DigestClaim claim;
 };
 
-// ---- Sessions outside the sender's version. Both need wire version 2. ----
+// ---- Sessions outside the sender's version ----
 
 struct ExtraSessionRequest {
   uint64_t nonce = 0;
@@ -283,7 +278,7 @@ struct RuleChunk {
   int64_t push_time = 0;
   ByteView content;
   bool is_absent = false;
-  Version2Field<ByteView> change_log;  ///< With the last chunk.
+  std::optional<ByteView> change_log;  ///< With the last chunk.
 };
 
 // ---- Requests, which any node forwards to the primary ----
@@ -308,15 +303,15 @@ struct RemoveNode {
 struct Drain {
   NodeId node = 0;
   /// The process will then exit, and count for no quorum.
-  Version2Field<bool> is_stop;
+  std::optional<bool> is_stop;
 };
 
-/// The primary fetches the edit from the sender, as it would a rule set of version 0. Needs wire version 2.
+/// The primary fetches the edit from the sender, as it would a rule set of version 0.
 struct EditRules {
   RuleSetId id;
 };
 
-/// The operator ends a recovery's wait for these nodes. Needs wire version 2.
+/// The operator ends a recovery's wait for these nodes.
 struct AbandonNodes {
   NodeSet nodes;
 };
@@ -345,7 +340,7 @@ using Message =
 SharedBytes encode_message(const Message& message);
 /// Appends the same to `output`.
 void append_message(const Message& message, Bytes& output);
-/// Returns `encoded` as a node of wire version 1 reads it, or null if that version lacks the message's kind.
+/// Returns `encoded` as a node of wire version 2 reads it, or null if that version lacks the message's kind.
 SharedBytes downgrade_message(const SharedBytes& encoded);
 /// Throws DecodeError. The views in the result point into `encoded`.
 Message decode_message(ByteView encoded);

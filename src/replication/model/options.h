@@ -13,9 +13,11 @@
 
 namespace seawall::replication {
 
-/// The first byte of every peer message and disk record is the lowest of these versions that can represent it.
+/// The first byte of every peer message and disk record is the lower of these two versions that can represent it.
+inline constexpr uint8_t kPreviousWireFormatVersion = 2;
+inline constexpr uint8_t kWireFormatVersion = 3;
+/// Earlier releases mark batches and the records of a disk image with this version. Their fields are the same in all.
 inline constexpr uint8_t kFirstWireFormatVersion = 1;
-inline constexpr uint8_t kWireFormatVersion = 2;
 
 struct ReplicaOptions {
   NodeId id = 0;

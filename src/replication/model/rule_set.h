@@ -44,7 +44,7 @@ struct RuleSet {
   std::string author;
   int64_t push_time = 0;  ///< Seconds since 1970 by the pusher's clock.
   SharedBytes content;
-  SharedBytes change_log;  ///< May be null. The hash in `id` omits it, and nodes of wire version 1 drop it.
+  SharedBytes change_log;  ///< May be null. The hash in `id` omits it.
   /// Only in ReplicaOptions::initial_rules: the `change_log` for a forced recovery, which has a RestoreMark.
   SharedBytes restore_change_log;
 

@@ -21,7 +21,7 @@ struct Member {
   uint64_t lost_incarnation = 0;  ///< Nonzero from Lost until the next Join.
   /// The hold that this node's loss started. It is lifted if the same incarnation returns and reports.
   std::optional<Tick> hold_start;
-  uint32_t loss_count = 0;  ///< Since expiry was last not held. Nodes of wire version 1 read it.
+  uint32_t loss_count = 0;  ///< Since expiry was last not held.
 };
 
 struct ClassTimeout {

@@ -170,8 +170,7 @@ struct Status {
   uint64_t stored_rule_version = 0;  ///< The newest accepted version; the next push needs a higher one.
   uint64_t active_rule_version = 0;
   uint64_t running_rule_version = 0;
-  uint64_t site_rule_version = 0;       ///< See PeerTable::find_site_rule_version.
-  bool can_primary_edit_rules = false;  ///< False without a primary, or with one of wire version 1.
+  uint64_t site_rule_version = 0;  ///< See PeerTable::find_site_rule_version.
   /// The lowest wire version of any node, as far as this node and the voters have heard from it.
   uint8_t cluster_wire_version = 0;
   Routing routing;

@@ -29,10 +29,6 @@ class Drain {
   [[nodiscard]] bool have_replacements_failed() const;
   [[nodiscard]] bool are_replacements_missing() const { return replacements_ && replacements_->are_missing(); }
   [[nodiscard]] bool are_replacements_unknown() const { return replacements_ && replacements_->are_unknown(); }
-  [[nodiscard]] bool needs_router_count() const { return replacements_ && replacements_->needs_router_count(); }
-  void record_router_count(size_t router_count) {
-    if (replacements_) replacements_->record_router_count(router_count);
-  }
   /// See Replica::update_standby.
   bool update_standby();
 

@@ -1,7 +1,5 @@
 #include "replication/requests/replacement_monitor.h"
 
-#include "replication/model/options.h"
-
 namespace seawall::replication {
 namespace {
 
@@ -11,24 +9,6 @@ constexpr Duration kSessionStartTimeout = std::chrono::seconds(3);
 constexpr Duration kRouterOutageTimeout = std::chrono::seconds(10);
 
 }  // namespace
-
-void ReplacementMonitor::record_router_count(size_t router_count) {
-  router_count_min_ = std::max(router_count_min_, router_count);
-  is_router_count_low_ = router_count < router_count_min_;
-  update_replacements();
-}
-
-RouterSet ReplacementMonitor::update_served_routers(const NodeSet& used_filters) {
-  NodeSet reporting_filters;
-  for (const NodeId filter : peers_.get_filters()) {
-    reporting_filters.set(filter, peers_.is_answering(filter) && peers_.get_peer(filter).summary.routing);
-  }
-  const RouterSet confirmed_routers = peers_.find_served_routers(used_filters & reporting_filters);
-  needs_router_count_ =
-      (routers_ & ~confirmed_routers) != 0 && peers_.find_cluster_wire_version() == kFirstWireFormatVersion;
-  is_router_count_low_ &= needs_router_count_;
-  return is_router_count_low_ ? confirmed_routers : peers_.find_served_routers(used_filters);
-}
 
 void ReplacementMonitor::update_restarting_routers(RouterSet served_routers) {
   RouterSet watched_routers = 0;
@@ -70,7 +50,7 @@ void ReplacementMonitor::update_replacements() {
   }
   replacements_ &= ~drained_filters;
 
-  const RouterSet served_routers = update_served_routers(used_filters);
+  const RouterSet served_routers = peers_.find_served_routers(used_filters);
   update_restarting_routers(served_routers);
   const bool is_router_outage =
       has_healthy_filter && restarting_routers_ != 0 && clock_.is_recent(use_time_, kRouterOutageTimeout);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bit>
 #include <map>
 
 #include "replication/core/core.h"
@@ -15,7 +14,7 @@ class ReplacementMonitor {
  public:
   /// `routers` had a session with this filter when its drain began.
   ReplacementMonitor(const Clock& clock, const Store& store, const PeerTable& peers, RouterSet routers)
-      : clock_(clock), store_(store), peers_(peers), routers_(routers), router_count_min_(std::popcount(routers)) {}
+      : clock_(clock), store_(store), peers_(peers), routers_(routers) {}
 
   void update_replacements();
   [[nodiscard]] bool have_failed() const;
@@ -23,24 +22,14 @@ class ReplacementMonitor {
   [[nodiscard]] bool are_missing() const { return are_missing_; }
   /// Returns true from when all nodes have been silent for kDiscoveryTime until a replacement is heard of again.
   [[nodiscard]] bool are_unknown() const { return are_unknown_; }
-  /// Returns true while the cluster has a node of wire version 1, whose summary names no routers, and no other summary
-  /// shows a replacement for some router.
-  [[nodiscard]] bool needs_router_count() const { return needs_router_count_; }
-  /// `router_count` is the highest number of routers that another filter in service reports in its status.
-  void record_router_count(size_t router_count);
 
  private:
-  RouterSet update_served_routers(const NodeSet& used_filters);
   void update_restarting_routers(RouterSet served_routers);
 
   const Clock& clock_;
   const Store& store_;
   const PeerTable& peers_;
   RouterSet routers_;
-  /// A count does not identify routers, so any decrease during the drain counts as the loss of one of routers_.
-  size_t router_count_min_;
-  bool is_router_count_low_ = false;
-  bool needs_router_count_ = false;
   /// The filters that were last in service and have not been drained since.
   NodeSet replacements_;
   /// The routers that each voter has had a session with during the drain.

@@ -87,14 +87,6 @@ void RequestClient::send_requests() {
       clock_.wake_at(clock_.get_now());
       return complete(call.request.token, {RequestOutcome::kUnavailable, "the request was cancelled"});
     }
-    if (std::holds_alternative<request::EditRules>(call.request.operation) &&
-        !peers_.get_peer(*primary).summary.wire_version) {
-      clock_.wake_at(clock_.get_now());
-      return complete(
-          call.request.token,
-          {RequestOutcome::kUnavailable,
-           "a node of an earlier release has become the primary; check `seawall rules history` and try again"});
-    }
     if (call.first_send_time == kNever) {
       call.first_send_time = clock_.get_now();
       call.first_view = *primary == peers_.get_local_id() ? view_.get_fence() : peers_.get_peer(*primary).summary.fence;

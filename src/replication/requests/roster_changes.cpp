@@ -16,12 +16,7 @@ bool may_replace(const PeerTable& peers, NodeId other, NodeId node, const NodeSe
   return other != node && peers.is_filter(other) == peers.is_filter(node) && is_remaining(peers, other, stopping_nodes);
 }
 
-/// A node of wire version 1 reports only whether all routers use it, so it is assumed to have the first one alone.
-Routing get_routing(const Peer& peer) {
-  const bool is_routed = peer.report.was_ready_throughout;
-  return peer.summary.routing.value_or(is_routed ? Routing{.ready_routers = ~RouterSet{0}, .usable_routers = 1}
-                                                 : Routing{});
-}
+Routing get_routing(const Peer& peer) { return peer.summary.routing.value_or(Routing{}); }
 
 bool has_routed_replacements(const PeerTable& peers, NodeId node, const NodeSet& stopping_nodes) {
   RouterSet routers_with_one = 0;

@@ -291,16 +291,10 @@ bool RuleCoordinator::is_running_everywhere(uint64_t version) {
   return clock_.poll_timer(first->time, kRuleAcknowledgementWait);
 }
 
-std::optional<RequestResult> RuleCoordinator::check_push(NodeId source, const request::PushRules& push) {
+std::optional<RequestResult> RuleCoordinator::check_push(const request::PushRules& push) {
   const auto refuse = [](std::string message) { return RequestResult{RequestOutcome::kRefused, std::move(message)}; };
-  const auto refuse_unexpected_version = [&] {
-    return refuse(fmt::format("the newest rule set is version {}, not the expected {}; review it and push again",
-                              stored_.version, *push.expected_version));
-  };
   if (push.expected_version == 0 && stored_.version != 0) {
     if (const std::optional<std::string> remaining = describe_remaining_rules()) {
-      // A node of wire version 1 forwards the client's expected version, even if it runs a set.
-      if (!peers_.get_peer(source).summary.wire_version) return refuse_unexpected_version();
       return RequestResult{RequestOutcome::kUnavailable,
                            fmt::format("the push was not applied, because this node runs no rule set yet while {}; "
                                        "check `seawall status` and try again",
@@ -308,7 +302,8 @@ std::optional<RequestResult> RuleCoordinator::check_push(NodeId source, const re
     }
   } else if (push.expected_version.value_or(stored_.version) != stored_.version &&
              (push.expected_version != active_version_ || !is_stored_set_lost())) {
-    return refuse_unexpected_version();
+    return refuse(fmt::format("the newest rule set is version {}, not the expected {}; review it and push again",
+                              stored_.version, *push.expected_version));
   }
   if (push.id.version > stored_.version) return std::nullopt;
   return refuse(fmt::format("rule set version {} is stale: the cluster already has version {}{}; use version {}",
@@ -338,7 +333,7 @@ std::optional<RequestResult> RuleCoordinator::evaluate_push(NodeId source, uint6
     records.emplace_back(record::StoreRules{stored_, token});
     return std::nullopt;
   }
-  if (std::optional<RequestResult> refusal = check_push(source, push)) return refusal;
+  if (std::optional<RequestResult> refusal = check_push(push)) return refusal;
   // Another node may still be compiling a set that it fetched from the previous primary.
   if (push.expected_version == 0 && stored_.version != 0 && clock_.is_recent(active_held_time_, kFallbackWait)) {
     return std::nullopt;

@@ -74,7 +74,7 @@ class RuleCoordinator {
   [[nodiscard]] bool has_storage_quorum(const RuleSetId& id) const;
   [[nodiscard]] bool are_current_nodes_loaded(const RuleSetId& id) const;
   bool is_running_everywhere(uint64_t version);
-  [[nodiscard]] std::optional<RequestResult> check_push(NodeId source, const request::PushRules& push);
+  [[nodiscard]] std::optional<RequestResult> check_push(const request::PushRules& push);
 
   const ReplicaOptions& options_;
   Clock& clock_;

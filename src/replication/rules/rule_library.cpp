@@ -115,9 +115,6 @@ std::optional<NodeId> RuleLibrary::choose_source(const RuleSetId& id, unsigned a
     }
   }
   if (holders.empty()) return std::nullopt;
-  const auto drops_change_log = [this](NodeId node) { return !peers_.get_peer(node).summary.wire_version; };
-  if (attempt_count < holders.size() && !std::ranges::all_of(holders, drops_change_log))
-    std::erase_if(holders, drops_change_log);
   return holders[(peers_.get_local_id() + attempt_count) % holders.size()];
 }
 

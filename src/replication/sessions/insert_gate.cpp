@@ -36,7 +36,6 @@ bool InsertGate::may_route_to_stale_filter() const {
       combined.usable_routers |= routing.usable_routers & running_routers;
       continue;
     }
-    if (!summary.routing && summary.health == Health::kReady) return false;
     combined.listed_routers |= routing.listed_routers;
     combined.usable_routers |= routing.usable_routers;
     if (summary.health == Health::kReady) combined.ready_routers |= routing.ready_routers;

@@ -53,7 +53,7 @@ class Store {
     return phase_ == Phase::kRestored && !chain.may_descend_from(state_.chain);
   }
   /// Returns the unrelated image that this process has replaced with a snapshot, if any.
-  [[nodiscard]] const Version2Field<UnrelatedImage>& get_replaced_image() const { return replaced_image_; }
+  [[nodiscard]] const std::optional<UnrelatedImage>& get_replaced_image() const { return replaced_image_; }
   /// During a reload, the table counts only the sessions that the snapshot has confirmed, but still serves the others.
   [[nodiscard]] SessionCounts get_session_counts() const;
   [[nodiscard]] const ReplicatedState& get_state() const { return state_; }
@@ -165,7 +165,7 @@ class Store {
   /// An unconfirmed entry may be a session that the snapshot's branch has never had.
   bool may_have_extra_sessions_ = false;
   std::vector<SessionEntry> truncated_entries_;
-  Version2Field<UnrelatedImage> replaced_image_;
+  std::optional<UnrelatedImage> replaced_image_;
   /// The images of this image's branch that other voters have replaced.
   std::map<NodeId, UnrelatedImage> peer_images_;
   Version verified_version_;

@@ -108,18 +108,10 @@ bool ViewChangeInitiator::have_voters_retained_commits() const {
          });
 }
 
-/// Wire version 1 has no `was_current`, and a restarted node can be verified by an outdated table. It requests to join
-/// only while it is current.
-bool ViewChangeInitiator::is_proved_survivor(NodeId node) const {
-  if (!answers_.contains(node)) return false;
-  const Summary& summary = answers_.at(node).summary;
-  return summary.was_current.value_or(summary.incarnation == store_.get_last_member_incarnation(node));
-}
-
 bool ViewChangeInitiator::is_proved_complete() const {
   if (have_voters_retained_commits()) return true;
   const NodeCounts answering = count_answers([](const Summary&) { return true; });
-  const NodeCounts surviving = peers_.count_nodes([this](NodeId node) { return is_proved_survivor(node); });
+  const NodeCounts surviving = count_answers([](const Summary& summary) { return summary.is_survivor(); });
   const NodeCounts intact = count_answers([](const Summary& summary) { return summary.is_intact; });
   const Quorums quorums = peers_.get_quorums();
   if (quorums.has_all_voters(answering) && quorums.intersects_every_commit(intact)) return true;

@@ -62,8 +62,6 @@ class ViewChangeInitiator {
   [[nodiscard]] NodeCounts count_answers(bool (*is_counted)(const Summary&)) const;
   /// Returns true if this voter is intact, and each other one is too or has the table of its last process that was.
   [[nodiscard]] bool have_voters_retained_commits() const;
-  /// Returns true if `node` has answered, and its answer or this voter's log shows that its process has been current.
-  [[nodiscard]] bool is_proved_survivor(NodeId node) const;
   /// Returns true if the answers prove that the voters among them hold every commit.
   [[nodiscard]] bool is_proved_complete() const;
   [[nodiscard]] bool have_all_answered() const;

@@ -25,12 +25,6 @@ bool ViewChangeResponder::must_protect_image() const {
 void ViewChangeResponder::handle_pre_vote(NodeId source, const PreVote& pre_vote) {
   if (!may_answer()) return;
   if (peers_.is_voter(peers_.get_local_id()) && view_.find_leader()) return;
-  // A primary that cannot read the active rule set establishes no session, so this voter leads instead.
-  const Summary& candidate = peers_.get_peer(source).summary;
-  if (peers_.is_voter(peers_.get_local_id()) && candidate.incarnation != 0 && !candidate.wire_version &&
-      candidate.running_rule_version < store_.get_state().active_rules.version) {
-    return;
-  }
   outbox_.send(source, PreVoteAnswer{local_.summarize(), pre_vote.send_time});
 }
 

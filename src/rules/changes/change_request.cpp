@@ -33,8 +33,9 @@ static void visit_fields(auto& codec, Is<SessionCheck> auto& check) {
   codec(check.version, check.dependency_hash, check.hazards);
 }
 static void visit_fields(auto& codec, Is<ChangeRequest> auto& request) {
+  bool reserved_flag = false;
   codec(request.id, request.known_version, request.author, request.expected_version, request.is_confirmed,
-        request.operation, request.has_format1_node, request.session_check);
+        request.operation, reserved_flag, request.session_check);
 }
 static void visit_fields(auto& codec, Is<ChangeResult> auto& result) {
   codec(result.status, result.error, result.version, result.server_count, result.is_repeated, result.notes,

@@ -72,7 +72,6 @@ struct ChangeRequest {
   std::optional<uint64_t> expected_version;
   bool is_confirmed = false;  ///< Apply it whatever its hazards.
   Operation operation;
-  bool has_format1_node = false;  ///< A set of format 1 must keep that format.
   std::optional<SessionCheck> session_check;
 };
 

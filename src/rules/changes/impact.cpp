@@ -225,10 +225,10 @@ unsigned ImpactAnalyzer::find_effects(const SessionEntry& session, const TupleEv
   const CompiledPrefix* new_prefix = new_.rules.find_prefix(server);
   if (new_prefix == nullptr) return to_bit(Effect::kUnprotected, old_prefix != nullptr);
 
-  const uint8_t old_class = session.value.timeout_class;
-  const auto new_class =
-      static_cast<uint8_t>(find_new_timeout_class(&old_.rules, new_.rules, session).value_or(TimeoutClass{old_class}));
-  const bool is_shortened = new_.rules.get_spec().timeouts[new_class] < old_.rules.get_spec().timeouts[old_class];
+  SessionEntry moved = session;
+  raise_timeout_class(new_.rules, moved);
+  const bool is_shortened = new_.rules.get_spec().timeouts[moved.value.timeout_class] <
+                            old_.rules.get_spec().timeouts[session.value.timeout_class];
   unsigned effects = to_bit(Effect::kTimeoutShortened, is_shortened) |
                      to_bit(Effect::kModeChanged, old_prefix == nullptr || old_prefix->mode != new_prefix->mode);
   if (new_prefix->mode != Mode::kEnforce) return effects;

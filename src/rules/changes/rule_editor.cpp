@@ -237,19 +237,6 @@ RuleEditor::RuleEditor(Spec spec, ByteView encoded_log)
     : spec_(std::move(spec)), log_(decode_change_log(encoded_log, spec_)) {}
 
 ChangeResult RuleEditor::apply_request(const ChangeRequest& request, int64_t now) {
-  if (!request.has_format1_node || find_format2_feature(spec_)) return apply_in_any_format(request, now);
-  RuleEditor edited = *this;
-  ChangeResult result = edited.apply_in_any_format(request, now);
-  try {
-    require_format(edited.spec_, 1);
-  } catch (const Error& error) {
-    return {ChangeStatus::kInvalid, error.what()};
-  }
-  *this = std::move(edited);
-  return result;
-}
-
-ChangeResult RuleEditor::apply_in_any_format(const ChangeRequest& request, int64_t now) {
   if (const auto record = std::ranges::find(log_.records, request.id, &ChangeRecord::request_id);
       record != log_.records.end()) {
     return {.status = ChangeStatus::kApplied,

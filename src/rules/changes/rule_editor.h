@@ -47,7 +47,6 @@ class RuleEditor {
     void require_confirmation() const;
   };
 
-  ChangeResult apply_in_any_format(const ChangeRequest& request, int64_t now);
   /// Sets the result's `dependency_hash`. Throws if a change after the request's SessionCheck has outdated that check.
   void require_current_check(Attempt& attempt, uint64_t dependency_hash) const;
 

@@ -57,16 +57,6 @@ std::optional<std::string> find_format2_feature(const Spec& spec) {
   return feature;
 }
 
-void require_format(const Spec& spec, uint32_t format_max) {
-  if (format_max >= kRuleFormatVersion) return;
-  if (const std::optional<std::string> feature = find_format2_feature(spec)) {
-    throw Error(
-        "a rule set with {} needs format 2, but a node reads only format 1; upgrade every node first, or remove "
-        "the nodes that are gone; see `seawall status`",
-        *feature);
-  }
-}
-
 Bytes encode(const Spec& spec) {
   const uint32_t format = find_format2_feature(spec) ? 2 : 1;
   Bytes encoded;

@@ -9,14 +9,12 @@
 
 namespace seawall::rules {
 
-/// The newest format. A set is encoded in the oldest format that represents it exactly, so a cluster that uses no
-/// feature of format 2 stays readable by builds that know only format 1.
+/// The newest format. A set is encoded in the oldest format that represents it exactly, so its hash is the same in
+/// every release.
 inline constexpr uint32_t kRuleFormatVersion = 2;
 
 /// Names a setting of `spec` that format 1 cannot represent.
 std::optional<std::string> find_format2_feature(const Spec& spec);
-/// Throws an Error that names the feature if `spec` needs a format above `format_max`.
-void require_format(const Spec& spec, uint32_t format_max);
 
 /// Returns the compact, self-contained and checksummed form in which a rule set travels and is stored. Equal specs
 /// give equal bytes. `spec` must be valid.

@@ -1,5 +1,6 @@
 #include "io/peer/peer_session.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sys/socket.h>
 
@@ -27,13 +28,17 @@ int negotiate_wire_version(std::string_view protocols) {
     return is_complete;
   };
   while (!run_step(server, sockets[1])) run_step(client, sockets[0]);
-  return server.has_wire_version_2() ? 2 : 1;
+  return server.has_wire_version_3() ? 3 : 2;
 }
 
-TEST(PeerSession, FallsBackToWireVersion1OnlyForAClientWithoutAlpn) {
-  EXPECT_EQ(negotiate_wire_version(""), 1);
-  EXPECT_EQ(negotiate_wire_version("\x09seawall/3\x09seawall/2"), 2);
-  EXPECT_THROW(negotiate_wire_version("\x09seawall/3"), PeerRefusal);
+TEST(PeerSession, SelectsTheHighestCommonWireVersion) {
+  EXPECT_EQ(negotiate_wire_version("\x09seawall/2"), 2);
+  EXPECT_EQ(negotiate_wire_version("\x09seawall/4\x09seawall/2\x09seawall/3"), 3);
+  EXPECT_THROW(negotiate_wire_version("\x09seawall/4"), PeerRefusal);
+}
+
+TEST(PeerSession, RefusesAClientWithoutAlpn) {
+  EXPECT_THAT([] { negotiate_wire_version(""); }, testing::ThrowsMessage<PeerRefusal>(testing::HasSubstr("1fad856")));
 }
 
 }  // namespace

@@ -35,14 +35,6 @@ TEST(SpareCheck, ConfirmationAcceptsOnlyAPendingStopThatHasNotBegun) {
   EXPECT_FALSE(has_replacements(self, json::array({other}), SpareCheckStage::kConfirmation));
 }
 
-TEST(SpareCheck, RouterCountIgnoresFiltersOutOfService) {
-  json nodes = json::array({make_status(R"({"state": "down"})"), json{{"state", "unreachable"}}});
-  EXPECT_EQ(find_router_count_max(nodes), std::nullopt);
-  nodes.push_back(make_status(R"({"state": "ready", "connected_router_count": 1})"));
-  nodes.push_back(make_status(R"({"connected_router_count": 0})"));
-  EXPECT_EQ(find_router_count_max(nodes), 1);
-}
-
 TEST(SpareCheck, VoterNeedsTwoReadyVoters) {
   const json self = make_status(R"({"name": "self", "role": "tracker", "is_voter": true})");
   const json ready = make_status(R"({"role": "tracker", "is_voter": true, "state": "ready"})");

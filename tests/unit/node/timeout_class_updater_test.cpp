@@ -1,6 +1,5 @@
 #include "node/timeout_class_updater.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
@@ -10,7 +9,6 @@
 #include "replication/model/timing.h"
 #include "rules/formats/parser.h"
 #include "rules/lookup/rule_set.h"
-#include "tests/unit/lab/temporary_directory.h"
 #include "tests/unit/replication/test_cluster.h"
 
 namespace seawall {
@@ -22,26 +20,21 @@ using rules::TimeoutClass;
 constexpr NodeId kBackup = 2;
 constexpr uint16_t kPort = 22;
 
-/// A backup voter whose primary has wire version 1. It holds one session, which has the class `tcp` of its service.
+/// A backup voter that holds one session, which has the class `tcp` of its service.
 class TimeoutClassUpdaterTest : public testing::Test, public AdminApi, public WorkerContext {
  protected:
   void SetUp() override {
-    std::filesystem::create_directories(directory_.get_data_directory(node_.name));
     cluster_.now = read_clock();
     cluster_.start_all();
     ASSERT_NE(cluster_.get_primary(), kBackup);
     const SessionEntry session{
         key_, {.proof = ProofLevel::kStrong, .timeout_class = static_cast<uint8_t>(TimeoutClass::kTcp)}};
     cluster_.get_node(0).replica.submit_inserts(std::array{session}, replication::InsertKind::kAdopted, cluster_.now);
-    set_primary_outdated(true);
+    cluster_.run_for(100ms);
     updater_.emplace(*this);
     activate_service_class("tcp");
   }
-  void set_primary_outdated(bool is_outdated) {
-    cluster_.get_node(cluster_.get_primary()).has_wire_version_1 = is_outdated;
-    cluster_.run_for(100ms);
-  }
-  void use_released_decisions() { cluster_.get_node(cluster_.get_primary()).has_released_decisions = true; }
+  void restart_updater() { updater_.emplace(*this); }
   void activate_service_class(std::string_view class_name) {
     activate_without_update(class_name);
     updater_->update_sessions();
@@ -81,13 +74,6 @@ class TimeoutClassUpdaterTest : public testing::Test, public AdminApi, public Wo
     }
     return false;
   }
-  /// Returns true if the idle session expires within P5's bound. Every class of the replicas has the same timeout.
-  bool wait_for_expiry() {
-    const Instant deadline = cluster_.now + 2 * cluster_.limits.timeouts[0] + 2s;
-    const auto has_expired = [this] { return !get_table().find(key_).has_value(); };
-    update_until([&] { return has_expired() || cluster_.now >= deadline; });
-    return has_expired();
-  }
 
   replication::ClassMoveProgress progress;
 
@@ -97,8 +83,6 @@ class TimeoutClassUpdaterTest : public testing::Test, public AdminApi, public Wo
     task(cluster_.get_node(kBackup).replica, cluster_.now);
   }
   WorkerContext& get_context() override { return *this; }
-  const ClusterDirectory& get_directory() const override { return directory_; }
-  const NodeConfig& get_node() const override { return node_; }
   SessionTable& get_table() override { return cluster_.get_node(kBackup).table; }
   std::shared_ptr<const rules::RuleSet> get_rules() const override { return rules_; }
   Health get_health(Instant /*now*/) const override { return Health::kReady; }
@@ -114,13 +98,12 @@ class TimeoutClassUpdaterTest : public testing::Test, public AdminApi, public Wo
   std::optional<replication::RuleSet> get_active_rules() override { std::abort(); }
   const storage::RuleStore& get_rule_store() const override { std::abort(); }
   nlohmann::json get_status() override { std::abort(); }
+  const ClusterDirectory& get_directory() const override { std::abort(); }
+  const NodeConfig& get_node() const override { std::abort(); }
   const ClusterConfig& get_cluster() const override { std::abort(); }
   const Secrets& get_secrets() const override { std::abort(); }
   const AddressIndex& get_address_index() const override { std::abort(); }
 
-  lab::TemporaryDirectory temporary_directory_;
-  ClusterDirectory directory_{temporary_directory_.get_path()};
-  NodeConfig node_;
   SessionKey key_{Address::from_ipv4(0x0a00'0001), Address::from_ipv4(0xc000'0201), 50000, kPort, Transport::kTcp};
   replication::TestCluster cluster_{3, 1};
   uint64_t version_ = 0;
@@ -129,49 +112,37 @@ class TimeoutClassUpdaterTest : public testing::Test, public AdminApi, public Wo
   std::optional<TimeoutClassUpdater> updater_;
 };
 
-TEST_F(TimeoutClassUpdaterTest, DefersAMoveToAShorterClassUntilThePrimaryIsUpgraded) {
-  activate_service_class("short");
-  ASSERT_TRUE(update_until([this, first_tick = progress.scan_tick] { return progress.scan_tick != first_tick; }));
-  EXPECT_EQ(count_submissions(), 0) << "a primary of release 0.1.0 takes a submission for a refresh";
-  set_primary_outdated(false);
-  EXPECT_TRUE(update_until([this] { return get_session_class() == TimeoutClass::kShort; }));
+TEST_F(TimeoutClassUpdaterTest, MovesASessionToALongerClassOnce) {
+  activate_without_update("long");
+  EXPECT_EQ(complete_scan(), TimeoutClass::kLong);
+  ASSERT_TRUE(update_until([this] { return !progress.scan_tick; }));
+  EXPECT_EQ(count_submissions(), 1) << "each submission refreshes the session, and so delays its expiry";
 }
 
-TEST_F(TimeoutClassUpdaterTest, RefreshesASessionThatAwaitsALongerClass) {
-  activate_service_class("long");
-  EXPECT_EQ(count_submissions(), 1);
-}
-
-// A known issue of the README: each scan refreshes the session, because its class never changes.
-TEST_F(TimeoutClassUpdaterTest, ExpiresAnIdleSessionThatAwaitsALongerClass) {
-  use_released_decisions();
-  activate_service_class("long");
-  const bool has_expired = wait_for_expiry();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_expired), "has_expired");
-  EXPECT_EQ(get_session_class(), TimeoutClass::kTcp);
-  EXPECT_GT(count_submissions(), 1);
-}
-
-// A known issue of the README: a change of a timeout starts no scan.
-TEST_F(TimeoutClassUpdaterTest, RefreshesADeferredSessionOnceItsNewClassIsRaised) {
-  activate_service_class("short");
+TEST_F(TimeoutClassUpdaterTest, KeepsALongerClassUntilItsTimeoutFallsBelowThatOfTheService) {
+  activate_without_update("short");
+  ASSERT_TRUE(update_until([this] { return progress.rule_version == 2 && !progress.scan_tick; }));
+  EXPECT_EQ(count_submissions(), 0);
   activate_rules(
       "timeouts.short = '1h'\nprotected = [{prefix = '192.0.2.0/24', services = ['tcp/22@short', 'tcp/1@tcp']}]");
-  update_until([] { return true; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_submissions(), 1), "count_submissions");
-  EXPECT_TRUE(update_until([this] { return count_submissions() != 0; }));
+  EXPECT_EQ(complete_scan(), TimeoutClass::kShort);
+}
+
+TEST_F(TimeoutClassUpdaterTest, ScansAtItsStart) {
+  set_session_class(TimeoutClass::kShort);
+  restart_updater();
+  progress = {};
+  EXPECT_EQ(complete_scan(), TimeoutClass::kTcp);
 }
 
 TEST_F(TimeoutClassUpdaterTest, UndoesAClassThatWasActiveOnlyBetweenTwoUpdates) {
-  set_primary_outdated(false);
   activate_without_update("short");
   set_session_class(TimeoutClass::kShort);
   activate_without_update("tcp");
   EXPECT_EQ(complete_scan(), TimeoutClass::kTcp);
 }
 
-TEST_F(TimeoutClassUpdaterTest, UndoesAClassWhoseRuleSetWasEvicted) {
-  set_primary_outdated(false);
+TEST_F(TimeoutClassUpdaterTest, UndoesAClassThatManyChangesFollowed) {
   activate_without_update("tcp", "long");
   activate_without_update("short");
   set_session_class(TimeoutClass::kShort);
@@ -181,7 +152,6 @@ TEST_F(TimeoutClassUpdaterTest, UndoesAClassWhoseRuleSetWasEvicted) {
 }
 
 TEST_F(TimeoutClassUpdaterTest, UndoesAClassThatWasActiveWhileTheQueueWasFull) {
-  set_primary_outdated(false);
   for (int index = 0; index < 100; ++index) activate_without_update("tcp");
   activate_without_update("short");
   set_session_class(TimeoutClass::kShort);
@@ -190,26 +160,14 @@ TEST_F(TimeoutClassUpdaterTest, UndoesAClassThatWasActiveWhileTheQueueWasFull) {
 }
 
 TEST_F(TimeoutClassUpdaterTest, KeepsTheClassOfAnImportThatFollowsTheFirstScan) {
-  set_primary_outdated(false);
   activate_without_update("short");
-  ASSERT_EQ(complete_scan(), TimeoutClass::kShort);
-  set_session_class(TimeoutClass::kTcp);
+  complete_scan();
+  set_session_class(TimeoutClass::kLong);
   activate_without_update("short", "long");
-  EXPECT_EQ(complete_scan(), TimeoutClass::kTcp);
-}
-
-TEST_F(TimeoutClassUpdaterTest, KeepsADeferredMoveThroughLaterClassChanges) {
-  activate_service_class("short");
-  for (int index = 0; index < 5; ++index) {
-    activate_without_update("short", index % 2 == 0 ? "long" : "tcp");
-    ASSERT_EQ(complete_scan(), TimeoutClass::kTcp);
-  }
-  set_primary_outdated(false);
-  EXPECT_TRUE(update_until([this] { return get_session_class() == TimeoutClass::kShort; }));
+  EXPECT_EQ(complete_scan(), TimeoutClass::kLong);
 }
 
 TEST_F(TimeoutClassUpdaterTest, KeepsTheClassOfARemovedServerWhosePortStaysOpen) {
-  set_primary_outdated(false);
   const std::string prefix = "protected = [{prefix = '192.0.2.0/24', services = 'tcp/22'}]\n";
   activate_rules(prefix + "server = [{address = '192.0.2.1', services = 'tcp/22@long'}]");
   ASSERT_EQ(complete_scan(), TimeoutClass::kLong);
@@ -217,44 +175,17 @@ TEST_F(TimeoutClassUpdaterTest, KeepsTheClassOfARemovedServerWhosePortStaysOpen)
   EXPECT_EQ(complete_scan(), TimeoutClass::kLong);
 }
 
-TEST_F(TimeoutClassUpdaterTest, MovesASessionToAClassOfEqualTimeoutAfterAnEviction) {
-  set_primary_outdated(false);
+TEST_F(TimeoutClassUpdaterTest, KeepsAnImportedClassOfEqualTimeoutThroughManyChanges) {
   activate_without_update("custom1");
-  ASSERT_EQ(complete_scan(), TimeoutClass::kCustom1);
-  activate_without_update("custom2");
   set_session_class(TimeoutClass::kCustom2);
   for (int index = 0; index < 8; ++index) activate_without_update("custom1", index % 2 == 0 ? "long" : "tcp");
-  EXPECT_EQ(complete_scan(), TimeoutClass::kCustom1);
+  EXPECT_EQ(complete_scan(), TimeoutClass::kCustom2);
 }
 
-// A known issue of the README: such an import looks like a session that missed a move.
-TEST_F(TimeoutClassUpdaterTest, KeepsAnImportedClassOfEqualTimeoutAfterAnEviction) {
-  set_primary_outdated(false);
-  activate_without_update("custom1");
-  ASSERT_EQ(complete_scan(), TimeoutClass::kCustom1);
-  for (int index = 0; index < 8; ++index) {
-    activate_without_update("custom1", index % 2 == 0 ? "long" : "tcp");
-    complete_scan();
-  }
-  set_session_class(TimeoutClass::kCustom2);
-  activate_without_update("custom1", "long");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(complete_scan(), TimeoutClass::kCustom2), "complete_scan");
-}
-
-// A known issue of the README: an evicted rule set counts as a change of every service.
-TEST_F(TimeoutClassUpdaterTest, KeepsAShorterImportedClassAfterAnEviction) {
-  set_primary_outdated(false);
-  set_session_class(TimeoutClass::kShort);
-  for (int index = 0; index < 5; ++index) activate_without_update("tcp", index % 2 == 0 ? "long" : "tcp");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(complete_scan(), TimeoutClass::kShort), "complete_scan");
-}
-
-// A known issue of the README: a session does not record when it was imported.
 TEST_F(TimeoutClassUpdaterTest, KeepsTheClassOfAnImportThatPrecedesTheFirstScan) {
-  set_primary_outdated(false);
   activate_without_update("short");
   set_session_class(TimeoutClass::kTcp);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(complete_scan(), TimeoutClass::kTcp), "complete_scan");
+  EXPECT_EQ(complete_scan(), TimeoutClass::kTcp);
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 // A push with expected version 0 is not merged, so it may succeed only in a cluster without a rule set.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "tests/unit/replication/test_cluster.h"
 
@@ -50,38 +50,11 @@ TEST(FirstPush, FailsWhileNoNodeHasCompiledTheInitialSet) {
   EXPECT_THAT(run_first_push(cluster).message, testing::HasSubstr("the primary has version 1"));
 }
 
-TEST(FirstPush, IsRefusedAtANodeOfWireVersion1InAClusterWithRules) {
-  TestCluster cluster(3, 2);
-  cluster.start_all();
-  cluster.start_node(3).has_wire_version_1 = true;
-  ASSERT_TRUE(cluster.run_until([&] { return cluster.are_all_ready(); }));
-  EXPECT_EQ(run_first_push(cluster).outcome, RequestOutcome::kRefused);
-}
-
 TEST(FirstPush, SucceedsOnceARecoveryHasGivenUpTheLastHolder) {
   TestCluster cluster(3, 2);
   restart_without_rules(cluster, std::nullopt);
   EXPECT_EQ(run_first_push(cluster).outcome, RequestOutcome::kUnavailable);
   force_recovery(cluster);
-  EXPECT_EQ(run_first_push(cluster).outcome, RequestOutcome::kSucceeded);
-}
-
-// A known issue of the README.
-TEST(FirstPush, ReplacesALostSetUnderAReleasedPrimary) {
-  TestCluster cluster(3, 2);
-  restart_without_rules(cluster, std::nullopt);
-  force_recovery(cluster);
-  const auto set_voters_released = [&](bool is_released) {
-    for (const NodeId voter : {0, 1, 2}) {
-      cluster.get_node(voter).has_wire_version_1 = cluster.get_node(voter).has_released_decisions = is_released;
-    }
-    cluster.run_for(100ms);
-  };
-  set_voters_released(true);
-  const RequestResult result = run_first_push(cluster);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.outcome, RequestOutcome::kSucceeded) << result.message,
-                          "not the expected 0");
-  set_voters_released(false);
   EXPECT_EQ(run_first_push(cluster).outcome, RequestOutcome::kSucceeded);
 }
 

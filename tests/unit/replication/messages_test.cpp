@@ -40,28 +40,28 @@ TEST(MessagesTest, EveryTruncationIsRefused) {
   }
 }
 
-// Fields are encoded in declaration order, so any edit of a struct would break a rolling upgrade.
-TEST(MessagesTest, FormatVersionOneIsUnchanged) {
-  EXPECT_EQ(absl::BytesToHexString(std::string(to_string_view(*encode_message(Acknowledge{kVersion})))),
-            "0104010000000200000003000000000000000400000000000000");
+// Fields are encoded in declaration order, so any edit of a struct would break a rolling upgrade. The hash is that of
+// the encoder of commit 6a3d1eb, without each message's version byte.
+TEST(MessagesTest, FormatVersionTwoIsUnchanged) {
   Bytes all;
-  for (const Message& message : make_examples()) ByteWriter(all).write_raw(*downgrade_message(encode_message(message)));
-  EXPECT_EQ(XXH3_64bits(all.data(), all.size()), 10502571048112174506U);
+  for (const Message& message : make_examples()) {
+    const SharedBytes encoded = downgrade_message(encode_message(message));
+    EXPECT_EQ(encoded->front(), 2);
+    ByteWriter(all).write_raw(ByteView(*encoded).subspan(1));
+  }
+  EXPECT_EQ(XXH3_64bits(all.data(), all.size()), 12314054171205300090U);
 }
 
-TEST(MessagesTest, DowngradeRemovesOnlyTheAddedFields) {
-  const SharedBytes encoded = encode_message(Poll{.summary = {.incarnation = 9, .wire_version = 2}});
-  EXPECT_EQ(std::get<Poll>(decode_message(*encoded)).summary.wire_version, 2);
-  const Summary downgraded = std::get<Poll>(decode_message(*downgrade_message(encoded))).summary;
-  EXPECT_EQ(downgraded.incarnation, 9);
-  EXPECT_FALSE(downgraded.wire_version);
+TEST(MessagesTest, VersionOneOfASharedKindIsRead) {
+  const std::string encoded = absl::HexStringToBytes("0104010000000200000003000000000000000400000000000000");
+  EXPECT_EQ(std::get<Acknowledge>(decode_message(to_byte_view(encoded))).applied, kVersion);
 }
 
 TEST(MessagesTest, AnotherFormatVersionIsNamed) {
   Bytes encoded = *encode_message(Acknowledge{kVersion});
-  encoded[0] = 3;
+  encoded[0] = 4;
   EXPECT_THAT([&] { decode_message(encoded); },
-              testing::ThrowsMessage<DecodeError>(testing::HasSubstr("wire format version 3")));
+              testing::ThrowsMessage<DecodeError>(testing::HasSubstr("wire format version 4")));
 }
 
 TEST(MessagesTest, ImpossibleBatchesAreRefused) {

@@ -31,16 +31,9 @@ class ReplacementMonitorTest : public testing::Test {
   void cut_drained_filter_from(std::initializer_list<NodeId> nodes) {
     for (const NodeId id : nodes) cluster.cut_link(kDrainedFilter, id);
   }
-  /// Reads the replacement's router count when the drained filter needs it, as DrainController does.
   bool wait_for_return(Duration timeout) {
-    Replica& replica = cluster.get_node(kDrainedFilter).replica;
-    const auto has_returned = [&] {
-      if (replica.needs_router_count()) {
-        replica.record_router_count(std::popcount(cluster.get_node(kReplacement).routing.usable_routers), cluster.now);
-      }
-      return replica.have_replacements_failed();
-    };
-    return cluster.run_until(has_returned, timeout);
+    const Replica& replica = cluster.get_node(kDrainedFilter).replica;
+    return cluster.run_until([&] { return replica.have_replacements_failed(); }, timeout);
   }
   /// Waits for the state that the drained filter's BFD sessions may signal.
   bool wait_for_health(Health expected, Duration timeout) {
@@ -59,26 +52,6 @@ class ReplacementMonitorTest : public testing::Test {
 TEST_F(ReplacementMonitorTest, ReturnsWhenTheReplacementLosesOneRouter) {
   set_sessions({kReplacement}, 0b01);
   EXPECT_TRUE(wait_for_return(500ms));
-}
-
-TEST_F(ReplacementMonitorTest, ReturnsWhenAReplacementWithWireVersion1LosesOneRouter) {
-  cluster.get_node(kReplacement).has_wire_version_1 = true;
-  ASSERT_FALSE(wait_for_return(1s));
-  set_sessions({kReplacement}, 0b01);
-  EXPECT_TRUE(wait_for_return(1s));
-}
-
-TEST_F(ReplacementMonitorTest, ReturnsDuringAnUpgradeWhenTheReplacementLosesOneRouterBesideVotersWithWireVersion1) {
-  for (const NodeId id : {0, 1, 2, 4}) cluster.get_node(id).has_wire_version_1 = true;
-  ASSERT_FALSE(wait_for_return(1s));
-  set_sessions({kReplacement}, 0b01);
-  EXPECT_TRUE(wait_for_return(1s));
-}
-
-TEST_F(ReplacementMonitorTest, NeedsNoRouterCountWithoutANodeOfWireVersion1) {
-  set_sessions({kReplacement}, 0b01);
-  const Replica& replica = cluster.get_node(kDrainedFilter).replica;
-  EXPECT_FALSE(cluster.run_until([&] { return replica.needs_router_count(); }, 1s));
 }
 
 TEST_F(ReplacementMonitorTest, ReportsAMissingReplacementBeforeItCountsAsFailed) {

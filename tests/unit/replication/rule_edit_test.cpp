@@ -238,29 +238,15 @@ TEST(RuleEdits, RepeatedEditWaitsForEveryReadyFilter) {
 TEST(MixedReleases, FilterForgetsTheReleaseOfAFilterThatItNoLongerHears) {
   TestCluster cluster(3, 2);
   cluster.start_node(3);
-  cluster.start_node(4).has_wire_version_1 = true;
-  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_node(3).get_status().cluster_wire_version == 1; }));
+  cluster.start_node(4).has_wire_version_2 = true;
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_node(3).get_status().cluster_wire_version == 2; }));
   for (const NodeId voter : {0, 1, 2}) cluster.start_node(voter);
   ASSERT_TRUE(cluster.run_until([&] { return cluster.are_all_ready(); }));
   cluster.run_for(1s);
-  EXPECT_EQ(cluster.get_node(3).get_status().cluster_wire_version, 1);
+  EXPECT_EQ(cluster.get_node(3).get_status().cluster_wire_version, 2);
   cluster.start_node(4);
   cluster.run_for(1s);
   EXPECT_EQ(cluster.get_node(3).get_status().cluster_wire_version, kWireFormatVersion);
-}
-
-TEST(MixedReleases, VoterThatCannotReadTheRulesDoesNotBecomeThePrimary) {
-  TestCluster cluster(3, 2);
-  cluster.start_all();
-  cluster.kill_node(0);
-  cluster.run_for(1s);
-  TestNode& outdated = cluster.start_node(0);
-  outdated.has_wire_version_1 = true;
-  outdated.can_load_rules = false;
-  cluster.run_for(2s);
-  cluster.kill_node(cluster.get_primary());
-  cluster.run_for(2s);
-  EXPECT_EQ(cluster.insert_sessions(5, ProofLevel::kStrong), 5);
 }
 
 }  // namespace

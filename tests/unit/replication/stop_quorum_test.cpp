@@ -55,12 +55,6 @@ TEST_F(StopQuorumTest, GrantedStopCountsAtTheNextPrimaryUntilItIsCancelled) {
   EXPECT_TRUE(request_stop(4));
 }
 
-TEST_F(StopQuorumTest, PrimaryOfWireVersion1GrantsAStop) {
-  cluster.get_node(cluster.get_primary()).has_wire_version_1 = true;
-  cluster.run_for(1s);
-  EXPECT_TRUE(request_stop(3));
-}
-
 /// A known issue of the README.
 TEST_F(StopQuorumTest, GrantedStopsKeepTheActivationQuorum) {
   cluster.nodes.clear();

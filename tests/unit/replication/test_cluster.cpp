@@ -26,8 +26,19 @@ void TestNode::run_step(Instant now) {
 
 Status TestNode::get_status() const { return replica.get_status(cluster_.now - clock_lag); }
 
+static SharedBytes state_wire_version_2(const SharedBytes& encoded) {
+  Message message = decode_message(*encoded);
+  const auto set_version = [](auto& alternative) {
+    if constexpr (requires { alternative.summary; }) alternative.summary.wire_version = kPreviousWireFormatVersion;
+  };
+  std::visit(set_version, message);
+  return encode_message(message);
+}
+
 void TestNode::send(NodeId target, Channel channel, SharedBytes message) {
-  if (has_wire_version_1) message = downgrade_message(message);
+  if (has_wire_version_2) message = state_wire_version_2(message);
+  if (has_wire_version_2 || (cluster_.nodes.contains(target) && cluster_.get_node(target).has_wire_version_2))
+    message = downgrade_message(message);
   if (!message) return;
   const Message decoded = decode_message(*message);
   if (const auto* submit = std::get_if<Submit>(&decoded); submit != nullptr && submit->kind == SubmitKind::kRefresh) {
@@ -41,28 +52,8 @@ void TestNode::send(NodeId target, Channel channel, SharedBytes message) {
   const Instant send_time = channel == Channel::kBulk ? std::max(cluster_.now, bulk_resume_time) : cluster_.now;
   node.deliveries_.emplace(send_time + send_delay + cluster_.link_delay,
                            [&node, source = id_, channel, message = std::move(message)](Instant now) {
-                             node.receive_message(source, channel, message, now);
+                             node.replica.on_message(source, channel, *message, now);
                            });
-}
-
-void TestNode::receive_message(NodeId source, Channel channel, SharedBytes message, Instant now) {
-  if (receives_wire_version_1) message = downgrade_message(message);
-  if (!message) return;
-  if (!has_released_decisions) return replica.on_message(source, channel, *message, now);
-  const Message decoded = decode_message(*message);
-  if (const auto* request = std::get_if<Request>(&decoded)) {
-    const auto* push = std::get_if<request::PushRules>(&request->operation);
-    const uint64_t version = get_status().stored_rule_version;
-    if (push != nullptr && push->expected_version == 0 && version != 0) {
-      const RequestResult refusal{RequestOutcome::kRefused,
-                                  "the newest rule set is version " + std::to_string(version) + ", not the expected 0"};
-      return send(source, channel, encode_message(Response{request->token, refusal}));
-    }
-  }
-  if (const auto* submit = std::get_if<Submit>(&decoded); submit != nullptr && submit->kind == SubmitKind::kAdopted) {
-    message = encode_message(Submit{submit->nonce, SubmitKind::kConfirmed, submit->entries});
-  }
-  replica.on_message(source, channel, *message, now);
 }
 
 void TestNode::append_to_image(ImageId image, SharedBytes record) {

@@ -55,8 +55,6 @@ class TestNode final : public Environment {
   [[nodiscard]] std::vector<SharedBytes> get_image() const { return images_.at(committed_image_); }
 
  private:
-  void receive_message(NodeId source, Channel channel, SharedBytes message, Instant now);
-
   TestCluster& cluster_;
   NodeId id_;
   std::deque<std::function<void(Instant)>> inputs_;
@@ -77,11 +75,8 @@ class TestNode final : public Environment {
   Replica replica;
   Routing routing = kRouted;
   bool can_load_rules = true;
-  bool has_wire_version_1 = false;
-  bool receives_wire_version_1 = false;
-  /// As the primary, it decides as release 0.1.0 did: the adoption of a stored session only refreshes it, and an
-  /// expected version of 0 is compared like any other.
-  bool has_released_decisions = false;
+  /// The node sends and receives what wire version 2 can represent.
+  bool has_wire_version_2 = false;
   Duration rule_store_delay{};
   /// Added to the cluster's `link_delay` for messages from this node.
   Duration send_delay{};

@@ -97,7 +97,7 @@ TEST(Impact, CountsOnlyWhatTheChangeCauses) {
       {"", "protected = [{prefix = '192.0.2.128/25'}]", {"unprotected"}},
       {"", "timeouts.udp = '5s'", {"timeout_shortened"}},
       {"", "timeouts.tcp = '5s'", {}},
-      {"", "server = [{address = '192.0.2.1', services = 'udp/27015@short'}]", {"timeout_shortened"}},
+      {"", "server = [{address = '192.0.2.1', services = 'udp/27015@short'}]", {}},
       {"", "timeouts.udp = '5s'\nserver = [{address = '192.0.2.1', services = 'udp/27015@long'}]", {}},
       {"", "limits.default.session_cap = 'all'", {"rate_cap_tightened"}},
       {"", "limits.default.session_packets_per_second = 5", {}},

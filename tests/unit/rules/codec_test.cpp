@@ -48,7 +48,7 @@ services = ["udp/1000:source"]
     EXPECT_EQ(decode_header(encode(spec)).format, 2);
     EXPECT_EQ(decode(encode(spec)), spec);
     EXPECT_EQ(parse_rules(format_rules(spec), "formatted"), spec);
-    EXPECT_THAT([&] { require_format(spec, 1); }, testing::ThrowsMessage<Error>(testing::HasSubstr(feature)));
+    EXPECT_THAT(find_format2_feature(spec), testing::Optional(testing::HasSubstr(feature)));
   }
 }
 

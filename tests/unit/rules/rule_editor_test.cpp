@@ -313,17 +313,6 @@ TEST_F(RuleEditorTest, KeepingTheServersWorksWithAnUnchangedFile) {
   EXPECT_EQ(push_spec(make_spec(10)).server_count, 1);
 }
 
-TEST_F(RuleEditorTest, NodeOfFormat1PreventsOnlyTheStepToFormat2) {
-  const auto apply_beside_format1_node = [&](Operation operation) {
-    return apply_request({++last_request_id, 1, "", {}, false, std::move(operation), true});
-  };
-  const Block block{parse_prefix("203.0.113.1"), "", 60};
-  EXPECT_THAT(apply_beside_format1_node(block).error, HasSubstr("needs format 2"));
-  EXPECT_EQ(get_spec(), make_spec(1));
-  apply_operation(block);
-  EXPECT_EQ(apply_beside_format1_node(ServerEdit{{make_server(1, "udp/1")}}).status, kApplied);
-}
-
 TEST_F(RuleEditorTest, PushKeepsAnAddedServerAfterAChangeAtANodeOfFormat1) {
   ASSERT_EQ(put_server(make_server(1, "udp/1")).status, kApplied);
   ASSERT_EQ(push_spec(make_spec(3)).server_count, 1);

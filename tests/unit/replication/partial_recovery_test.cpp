@@ -1,6 +1,5 @@
-// Recovery views beside nodes of release 0.1.0.
+// Recovery views without the third voter, which rest on the filters that survived.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/replication/test_cluster.h"
@@ -12,9 +11,9 @@ constexpr NodeId kFilter = 3;
 constexpr size_t kSessionCount = 10;
 
 /// `holder` and `restarted` establish sessions without `outdated`, which then meets a new process of `restarted`.
-class MixedRecoveryTest : public testing::Test {
+class PartialRecoveryTest : public testing::Test {
  protected:
-  MixedRecoveryTest() {
+  PartialRecoveryTest() {
     cluster.start_all();
     restarted = cluster.get_primary();
     outdated = (restarted + 1) % 3;
@@ -25,10 +24,6 @@ class MixedRecoveryTest : public testing::Test {
   void isolate_node(NodeId node) {
     cluster.cut_links.clear();
     for (NodeId peer = 0; peer <= kFilter; ++peer) cluster.cut_link(node, peer);
-  }
-
-  void downgrade_node(NodeId node) {
-    cluster.get_node(node).has_wire_version_1 = cluster.get_node(node).receives_wire_version_1 = true;
   }
 
   size_t count_sessions(NodeId node) { return cluster.get_node(node).table.get_counts().total; }
@@ -93,26 +88,18 @@ class MixedRecoveryTest : public testing::Test {
   NodeId holder = 0;
 };
 
-TEST_F(MixedRecoveryTest, RestartedFilterIsNoSurvivor) {
+TEST_F(PartialRecoveryTest, RestartedFilterIsNoSurvivor) {
   establish_in_a_later_view();
   cluster.start_node(kFilter);
   expect_wait_for_holder();
 }
 
-TEST_F(MixedRecoveryTest, RestartedReleasedFilterIsNoSurvivor) {
-  establish_in_a_later_view();
-  cluster.start_node(kFilter).has_wire_version_1 = true;
-  expect_wait_for_holder();
-}
-
-TEST_F(MixedRecoveryTest, ReleasedFilterThatKeptRunningIsASurvivor) {
-  downgrade_node(kFilter);
+TEST_F(PartialRecoveryTest, FilterThatKeptRunningIsASurvivor) {
   lose_holder();
   expect_recovery_without_holder();
 }
 
-TEST_F(MixedRecoveryTest, LostVoterNeedsARecoveryViewBesideAReleasedFilter) {
-  downgrade_node(kFilter);
+TEST_F(PartialRecoveryTest, LostVoterNeedsARecoveryView) {
   lose_holder();
   ASSERT_FALSE(establish_with_the_lost_holder());
   isolate_node(outdated);
@@ -120,42 +107,12 @@ TEST_F(MixedRecoveryTest, LostVoterNeedsARecoveryViewBesideAReleasedFilter) {
   ASSERT_TRUE(submit_sessions());
 }
 
-TEST_F(MixedRecoveryTest, RecoveryWaitsForALostVoterThatIsReleased) {
-  downgrade_node(holder);
-  lose_holder();
-  ASSERT_TRUE(establish_with_the_lost_holder());
-  expect_wait_for_holder();
-}
-
-TEST_F(MixedRecoveryTest, RecoveryWaitsForALostVoterAfterAReleasedPrimary) {
-  downgrade_node(restarted);
-  lose_holder();
-  ASSERT_TRUE(establish_with_the_lost_holder());
-  expect_wait_for_holder();
-}
-
-TEST_F(MixedRecoveryTest, RecoveryNeedsNoLostVoterAfterAnUpgrade) {
-  downgrade_node(holder);
+TEST_F(PartialRecoveryTest, RecoveryNeedsNoLostVoterAfterItsRestart) {
   cluster.run_for(100ms);
   cluster.start_node(holder);
   ASSERT_TRUE(cluster.run_until([this] { return cluster.are_all_ready(); }));
   lose_holder();
   expect_recovery_without_holder();
-}
-
-// Expected to fail: a known issue of the README.
-TEST_F(MixedRecoveryTest, RecoveryWaitsForAReleasedVoterThatNoRunningVoterHasHeard) {
-  downgrade_node(holder);
-  lose_holder();
-  for (const NodeId voter : {outdated, restarted}) {
-    cluster.start_node(voter);
-    cluster.run_for(2s);
-    ASSERT_TRUE(is_filter_ready());
-  }
-  std::swap(outdated, restarted);
-  ASSERT_TRUE(establish_with_the_lost_holder());
-  const bool lacks_sessions = is_filter_ready_without_sessions();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lacks_sessions), "lacks_sessions");
 }
 
 }  // namespace
