@@ -14,11 +14,15 @@ constexpr unsigned kLevelShift = 37;
 constexpr unsigned kClassShift = 39;
 constexpr unsigned kTickShift = 42;
 constexpr int32_t kRecentTickCount = 4096;
+constexpr int32_t kTcpTickCount = 65536;
 constexpr size_t kTicksPerSweep = 4096;
 
 uint64_t get_fingerprint(uint64_t hash_or_cell) { return hash_or_cell & ((uint64_t{1} << kLevelShift) - 1); }
 PairLevel get_level(uint64_t cell) { return static_cast<PairLevel>(cell >> kLevelShift & 3); }
 uint8_t get_timeout_class(uint64_t cell) { return cell >> kClassShift & 7; }
+int32_t get_age_limit(uint64_t cell) {
+  return get_level(cell) == PairLevel::kStrongTcp ? kTcpTickCount : kRecentTickCount;
+}
 
 uint64_t make_cell(uint64_t hash, PairLevel level, uint8_t timeout_class, uint32_t active_until) {
   return get_fingerprint(hash) | uint64_t{static_cast<uint8_t>(level)} << kLevelShift |
@@ -60,24 +64,31 @@ int32_t AddressIndex::get_ticks_to_expiry(uint64_t cell) const {
   return static_cast<int32_t>(static_cast<int64_t>(cell - (horizon << kTickShift)) >> kTickShift);
 }
 
-PairLevel AddressIndex::find_in_bucket(size_t bucket_index, uint64_t pair_hash) const {
+PairLevel AddressIndex::find_in_bucket(size_t bucket_index, uint64_t pair_hash, int32_t age_limit) const {
   const Bucket& bucket = buckets_[bucket_index];
   PairLevel level = PairLevel::kNone;
   for (unsigned matches = match_cells(&bucket, pair_hash); matches != 0; matches &= matches - 1) {
     const uint64_t cell = bucket.cells[std::countr_zero(matches)].load();
-    if (cell != 0 && get_fingerprint(cell ^ pair_hash) == 0 && get_ticks_to_expiry(cell) > -kRecentTickCount) {
+    if (cell != 0 && get_fingerprint(cell ^ pair_hash) == 0 && get_ticks_to_expiry(cell) > -age_limit) {
       level = std::max(level, get_level(cell) == PairLevel::kNone ? PairLevel::kStrong : get_level(cell));
     }
   }
   return level;
 }
 
-PairLevel AddressIndex::find(uint64_t pair_hash) const {
+PairLevel AddressIndex::find(uint64_t pair_hash) const { return find_level(pair_hash, kRecentTickCount); }
+
+bool AddressIndex::had_tcp_session(uint64_t pair_hash) const {
+  return find_level(pair_hash, kTcpTickCount) == PairLevel::kStrongTcp;
+}
+
+PairLevel AddressIndex::find_level(uint64_t pair_hash, int32_t age_limit) const {
   const size_t home_index = get_home_index(pair_hash);
   const size_t other_index = get_other_index(home_index, pair_hash);
   while (true) {
     const uint64_t move_count = move_count_.load();
-    const PairLevel level = std::max(find_in_bucket(home_index, pair_hash), find_in_bucket(other_index, pair_hash));
+    const PairLevel level =
+        std::max(find_in_bucket(home_index, pair_hash, age_limit), find_in_bucket(other_index, pair_hash, age_limit));
     std::atomic_signal_fence(std::memory_order_seq_cst);  // x86 keeps loads in order, but the compiler might not.
     if (move_count_.load() == move_count) return level;
   }
@@ -170,7 +181,7 @@ void AddressIndex::set_clock(const ExpiryClock& clock) {
   for (size_t count = buckets_.size() / kTicksPerSweep + 1; count > 0; --count) {
     for (std::atomic<uint64_t>& cell : buckets_[sweep_index_].cells) {
       uint64_t stored = cell.load(std::memory_order_relaxed);
-      if (stored != 0 && get_ticks_to_expiry(stored) <= -kRecentTickCount) cell.compare_exchange_strong(stored, 0);
+      if (stored != 0 && get_ticks_to_expiry(stored) <= -get_age_limit(stored)) cell.compare_exchange_strong(stored, 0);
     }
     sweep_index_ = (sweep_index_ + 1) % buckets_.size();
   }
@@ -181,7 +192,8 @@ void AddressIndex::end_sessions(const ExpiryClock& clock) {
     for (std::atomic<uint64_t>& cell : bucket.cells) {
       const uint64_t stored = cell.load(std::memory_order_relaxed);
       const uint8_t timeout_class = get_timeout_class(stored);
-      const Tick tick = clock.horizons[timeout_class] + std::clamp(get_ticks_to_expiry(stored), -kRecentTickCount, 0);
+      const Tick tick =
+          clock.horizons[timeout_class] + std::clamp(get_ticks_to_expiry(stored), -get_age_limit(stored), 0);
       const uint64_t mask = -static_cast<uint64_t>(stored != 0);  // No branch, because occupancy is unpredictable.
       cell.store(make_cell(stored, get_level(stored), timeout_class, tick.value) & mask, std::memory_order_relaxed);
     }

@@ -61,6 +61,9 @@ class AddressIndex {
   void prefetch(uint64_t pair_hash) const;
   PairLevel find(uint64_t pair_hash) const;
   PairLevel find(const Address& remote, const Address& server) const { return find(hash_pair(remote, server)); }
+  /// Returns whether the pair had a strong TCP session in the last 4.5 hours. That covers the 2 hours after which an
+  /// idle connection sends its first keepalive (RFC 9293, section 3.8.4).
+  bool had_tcp_session(uint64_t pair_hash) const;
 
   // ---- Called by SessionTable on the writer's thread ----
 
@@ -86,7 +89,9 @@ class AddressIndex {
   /// Returns one of a cell's two buckets from the other.
   size_t get_other_index(size_t bucket_index, uint64_t hash_or_cell) const;
   int32_t get_ticks_to_expiry(uint64_t cell) const;
-  PairLevel find_in_bucket(size_t bucket_index, uint64_t pair_hash) const;
+  /// Each ignores the cells that expired at least `age_limit` ticks ago.
+  PairLevel find_level(uint64_t pair_hash, int32_t age_limit) const;
+  PairLevel find_in_bucket(size_t bucket_index, uint64_t pair_hash, int32_t age_limit) const;
   /// Returns true if a cell of the same pair implies `cell`, or was implied by it and has been replaced.
   bool try_update_cell(size_t bucket_index, uint64_t cell);
   /// Replaces the bucket's oldest cell but no pair with `kept_ticks_min` or more to its expiry. Returns false if there

@@ -8,12 +8,15 @@
 
 namespace seawall {
 
+/// Replies to a server's own flows arrive at ports from here up, in the defaults of Linux and of Windows.
+inline constexpr uint16_t kEphemeralPortMin = 32768;
+
 enum class HintKind : uint8_t {
   kExpectedReply = 0,    ///< The server started the flow, so inbound packets of it are replies.
   kActiveFlow = 1,       ///< A tracker confirmed the flow, but it has no session.
   kProvisionalFlow = 2,  ///< Another filter admitted the flow, and routers may move it here.
   kChallengeAnswer = 3,  ///< The flow answered another filter's challenge.
-  kFirstFragment = 4,    ///< Another filter passed a first fragment between the addresses. The ports are 0.
+  kFirstFragment = 4,    ///< Only filters of release 0.1.0 send it, and it is ignored.
 };
 
 /// Tells a filter to forward a flow that has no session, within a budget. Hints are soft state: they are outside the

@@ -29,7 +29,8 @@ Confirmer::Confirmer(const ConfirmerOptions& options, const SessionTable& table,
 void Confirmer::add_summaries(std::span<const FlowSummary> summaries, const rules::RuleSet& rules, Instant now,
                               bool is_late, std::vector<Confirmation>& confirmations) {
   active_flows_.clear();
-  flows_.visit_flows(summaries, FlowTime::from_instant(now), [&](const FlowSummary& summary, FlowEvidence& evidence) {
+  const auto add_summary = [&](const FlowSummary& summary, FlowEvidence& evidence, uint32_t silence) {
+    initiators_.add_summary(summary, evidence, silence, {rules, now, is_late});
     if (const uint32_t packet_rate = evidence.check_active_flow(summary); packet_rate != 0) {
       active_flows_.push_back({summary.key, packet_rate});
     }
@@ -42,7 +43,8 @@ void Confirmer::add_summaries(std::span<const FlowSummary> summaries, const rule
       confirmations.push_back(*confirmation);
       ++counters_[get_proof_counter(proof)];
     }
-  });
+  };
+  flows_.visit_flows(summaries, FlowTime::from_instant(now), add_summary);
 }
 
 inline Proof Confirmer::find_proof(const FlowSummary& summary, const FlowEvidence& evidence, Instant now) {
@@ -64,6 +66,14 @@ std::optional<Confirmation> Confirmer::confirm_flow(const FlowSummary& summary, 
   Confirmation confirmation{key, ProofLevel::kStrong, static_cast<uint8_t>(service.timeout_class), false, proof};
 
   const bool is_observed = prefix->mode == rules::Mode::kObserve;
+  if (proof == Proof::kExchange && !service.profile->exchange && !service.profile->has_strong_proof()) {
+    return std::nullopt;
+  }
+  // Filters pass some UDP to a closed ephemeral port, because it may be a reply that is faster than its hint.
+  if (proof == Proof::kExchange && !is_observed && !service.is_open && key.server_port >= kEphemeralPortMin &&
+      evidence.get_initiator() == Initiator::kRemote) {
+    return std::nullopt;
+  }
   if (is_observed && (proof == Proof::kExchange || (proof == Proof::kTcp && !evidence.has_tcp_handshake()))) {
     if (!try_pace_adoption(now)) return std::nullopt;  // The evidence stays, so the flow's next packet tries again.
     confirmation.is_adopted = true;

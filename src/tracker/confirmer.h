@@ -9,6 +9,7 @@
 #include "tracker/companion_table.h"
 #include "tracker/counters.h"
 #include "tracker/flow_cache.h"
+#include "tracker/initiator_detector.h"
 
 namespace seawall::tracker {
 
@@ -46,6 +47,9 @@ class Confirmer {
                      std::vector<Confirmation>& confirmations);
   /// Returns the flows of the last add_summaries that were confirmed earlier and still have no session.
   std::span<const ActiveFlowReport> get_active_flows() const { return active_flows_; }
+  /// See InitiatorDetector.
+  std::span<const SessionKey> take_requests(Instant read_time) { return initiators_.take_requests(flows_, read_time); }
+  std::optional<Instant> find_next_request_time() const { return initiators_.find_next_request_time(); }
   /// While `are_pending`, a flow gets no companion proof, because its address's count may be too low.
   void set_companions_pending(bool are_pending) { are_companions_pending_ = are_pending; }
   /// Counts an established companion session towards its address's limit, whichever worker confirmed it.
@@ -63,6 +67,7 @@ class Confirmer {
   const AddressIndex& address_index_;
   Counters& counters_;
   FlowCache flows_;
+  InitiatorDetector initiators_;
   CompanionTable companions_;
   bool are_companions_pending_ = false;
   std::vector<ActiveFlowReport> active_flows_;

@@ -18,7 +18,18 @@ bool is_server_challenge(const FlowSummary& summary) {
   return summary.is_outbound && summary.token != kUnusableToken;
 }
 
+uint32_t make_fingerprint(uint64_t flow_hash) {
+  return std::max(static_cast<uint32_t>(flow_hash), 2U) | FlowIdentity::kPendingFlag;
+}
+
 }  // namespace
+
+FlowEvidence* FlowCache::find_answered_flow(const SessionKey& key) {
+  const uint64_t flow_hash = hash_session_key(hash_, key);
+  auto& bucket = buckets_[reduce_to_range(flow_hash, buckets_.size())].answered;
+  const size_t way = bucket.find_way({make_fingerprint(flow_hash), 0});
+  return way == kAnsweredWayCount ? nullptr : &bucket.get_evidence(way);
+}
 
 [[gnu::flatten]] void FlowCache::assign_ways(std::span<const FlowSummary> summaries, FlowTime now) {
   const std::span assignments = std::span(assignments_).first(summaries.size());
@@ -28,8 +39,7 @@ bool is_server_challenge(const FlowSummary& summary) {
     const SessionKey& key = summaries[index].key;
     const uint64_t flow_hash = hash_session_key(hash, key);
     assignments[index].buckets = &buckets_[reduce_to_range(flow_hash, buckets_.size())];
-    assignments[index].identity.fingerprint =
-        std::max(static_cast<uint32_t>(flow_hash), 2U) | FlowIdentity::kPendingFlag;
+    assignments[index].identity.fingerprint = make_fingerprint(flow_hash);
     assignments[index].server_index = DecayingCounters::get_index(key.server);
     unconfirmed_flow_counts_[summaries[index].is_outbound ? 1 : 0].prefetch_count(assignments[index].server_index);
   }

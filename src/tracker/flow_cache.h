@@ -25,7 +25,11 @@ class FlowCache {
 
   void prefault_memory() const { buckets_.prefault(); }
 
-  /// Calls `visitor(summary, evidence)` for each of `summaries` in order, with its flow's evidence advanced to `now`.
+  /// Returns null unless the cache holds the flow as answered.
+  FlowEvidence* find_answered_flow(const SessionKey& key);
+
+  /// Calls `visitor(summary, evidence, silence)` for each of `summaries` in order, with its flow's evidence advanced
+  /// to `now`. `silence` is the FlowTime since the flow's previous summary, or 0 for its first.
   template <typename Visitor>
   void visit_flows(std::span<const FlowSummary> summaries, FlowTime now, Visitor visitor) {
     while (!summaries.empty()) {
@@ -35,14 +39,16 @@ class FlowCache {
       for (size_t index = 0; index < batch.size(); ++index) {
         const Assignment& assignment = assignments_[index];
         FlowEvidence& evidence = *assignment.evidence;
+        uint32_t silence = 0;
         if (assignment.previous_evidence == nullptr) {
           evidence = {};
         } else {
           evidence = *assignment.previous_evidence;
           evidence.advance_time(assignment.previous_time, now);
+          silence = now - assignment.previous_time;
         }
         const bool was_confirmed = evidence.is_confirmed();
-        visitor(batch[index], evidence);
+        visitor(batch[index], evidence, silence);
         if (!evidence.is_confirmed()) continue;
         if (!was_confirmed) {
           for (DecayingCounters& counts : unconfirmed_flow_counts_) counts.remove_event(assignment.server_index);

@@ -22,8 +22,10 @@ constexpr uint32_t kResubmissionAge = FlowTime::to_units(750ms) >> kTimerShift;
 /// A session takes a few milliseconds. A filter favours a new flow's first 15 packets, which last a player about 200
 /// ms.
 constexpr uint32_t kEarlyReportAge = FlowTime::to_units(100ms) >> kTimerShift;
-constexpr uint32_t kEarlyReportFlag = 1U << 30U;
-constexpr uint32_t kFinalReportFlag = 1U << 31U;
+constexpr uint32_t kEarlyReportFlag = 1U << 27U;
+constexpr uint32_t kFinalReportFlag = 1U << 28U;
+
+constexpr uint16_t kWellKnownPortMax = 1023;
 
 /// Counts the multiples of 2^shift that passed, so that many short intervals lose nothing to rounding.
 uint32_t count_elapsed_units(FlowTime previous, FlowTime now, unsigned shift) {
@@ -150,15 +152,22 @@ void FlowEvidence::add_udp_token(uint64_t token, bool is_outbound) {
 void FlowEvidence::add_udp_packet(const FlowSummary& summary, bool is_late) {
   if (summary.is_outbound) {
     has_server_packet_ = true;
-  } else if (!has_remote_packet_) {
-    has_remote_packet_ = true;
-    payload_hash_ = summary.payload_hash;
-    timer_ = 0;
-  } else if (are_payloads_distinct(summary.payload_hash, payload_hash_)) {
-    has_second_remote_packet_ = has_distinct_payloads_ = true;
-  } else if (timer_ >= kTimerSecond && !is_late) {
-    has_second_remote_packet_ = true;
+    return;
   }
+  const uint32_t payload_hash = summary.payload_hash & kPayloadHashMask;
+  if (has_remote_packet_) {
+    const bool is_distinct = are_payloads_distinct(payload_hash, payload_hash_);
+    if (!is_distinct && (timer_ < kTimerSecond || is_late)) return;
+    has_distinct_payloads_ = has_distinct_payloads_ || is_distinct;
+    if (summary.key.remote_port > kWellKnownPortMax || has_ignored_remote_packet_) {
+      has_second_remote_packet_ = true;
+      return;
+    }
+    has_ignored_remote_packet_ = true;
+  }
+  has_remote_packet_ = true;
+  payload_hash_ = payload_hash;
+  timer_ = 0;
 }
 
 Proof FlowEvidence::find_strong_proof(Transport transport) const {

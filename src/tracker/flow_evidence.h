@@ -23,6 +23,14 @@ struct FlowTime {
 
 enum class Proof : uint8_t { kNone, kExchange, kCompanion, kTcp, kEcho, kVerdict };
 
+/// The side that sent a flow's first packet, or its first after a silence.
+enum class Initiator : uint8_t {
+  kUnknown,
+  kRemote,
+  kPresumedServer,  ///< The server's summary came first, but it may have overtaken that of the packet it answers.
+  kServer,
+};
+
 /// Accumulates the summaries of one half-open flow, in any order and with duplicates, until they make a proof.
 ///
 /// Evidence is used once. After a confirmation the flow needs new packets in both directions, so one stray packet
@@ -51,11 +59,15 @@ class FlowEvidence {
     return !is_confirmed_ || has_remote_packet_ || summary.is_upgrade ? 0 : count_active_packet(summary.is_outbound);
   }
 
+  Initiator get_initiator() const { return initiator_; }
+  void set_initiator(Initiator initiator) { initiator_ = initiator; }
+
   /// Returns the TCP, echo or verdict proof, if the evidence makes one.
   Proof find_strong_proof(Transport transport) const;
   bool is_confirmed() const { return is_confirmed_; }
   bool has_both_directions() const { return has_server_packet_ && has_remote_packet_; }
-  /// A server packet, and two remote packets that differ or are 1 s apart.
+  /// A server packet, and two remote packets that differ or are 1 s apart. A well-known remote port needs three: the
+  /// server is then the client, and a look-up is complete after two replies.
   bool has_exchange() const { return has_server_packet_ && has_second_remote_packet_; }
   /// The flow has run both ways for 10 s.
   bool is_mature() const;
@@ -76,6 +88,9 @@ class FlowEvidence {
   void record_confirmation(Proof proof);
 
  private:
+  static constexpr unsigned kPayloadHashBitCount = 29;
+  static constexpr uint32_t kPayloadHashMask = (1U << kPayloadHashBitCount) - 1;
+
   /// The first and the latest of a series of sequence numbers. The first covers a proof that is still in flight.
   using NumberPair = std::array<uint32_t, 2>;
   struct TcpNumbers {
@@ -99,7 +114,9 @@ class FlowEvidence {
   };
   /// Of the first remote packet. From a confirmation until that packet, the count of the ignored remote packets, and
   /// flags for the reports that were made.
-  uint32_t payload_hash_ = 0;
+  uint32_t payload_hash_ : kPayloadHashBitCount = 0;
+  Initiator initiator_ : 2 = Initiator::kUnknown;
+  bool has_ignored_remote_packet_ : 1 = false;  ///< See has_exchange.
   /// Saturating, in units of 2^24 ns: since the confirmation, the first remote UDP packet, round or segment end.
   uint32_t timer_ : 9 = 0;
   /// Until the first confirmation, the rounds of try_repair. Then the time of two-way traffic, in units of 2^27 ns.

@@ -5,7 +5,6 @@
 #include "base/branchless.h"
 #include "packet/datagram_groups.h"
 #include "packet/parser.h"
-#include "rules/model/reflector_ports.h"
 #include "tracker/payload_hash.h"
 #include "tracker/token.h"
 
@@ -27,15 +26,6 @@ namespace {
 
 Counter get_direction_counter(bool is_outbound) {
   return is_outbound ? Counter::kOutboundPackets : Counter::kInboundPackets;
-}
-
-/// Returns whether the protected end of a UDP flow is its client. A missing inbound packet would be no evidence of
-/// that, because the mirror may have lost it.
-bool is_client_socket(const SessionKey& key, const rules::CompiledService& service, ByteView payload) {
-  if (!service.is_open) return true;
-  if (rules::may_hold_client_sockets(service)) return rules::is_reflector_port(key.remote_port);
-  // A game's answer to a reflected packet must make no hint, or that reflector would pass outside its sixteenth.
-  return rules::is_dns_query_at_narrow_range(service, key.remote_port, payload);
 }
 
 }  // namespace
@@ -210,8 +200,7 @@ void MirrorIntake::sample_sessions(SummaryShedder& shedder) {
           (shedder == nullptr || shedder->select_summary(*summary, service, flow_hash))) {
         hash_payload(packet, flow_hash, *service.profile, *summary++);
       }
-      if (is_client_socket(key, service, {packet.payload, packet.captured_payload_length}) && packet.is_outbound())
-          [[unlikely]] {
+      if (!service.is_open && packet.is_outbound()) [[unlikely]] {
         requests_.push_back(key);
       }
     }
@@ -252,7 +241,7 @@ void MirrorIntake::observe_both_directions(std::span<const ByteView> datagrams, 
 inline bool MirrorIntake::summarize_udp(const MirroredPacket& packet, const rules::Profile& profile,
                                         FlowSummary& summary) {
   const SessionKey& key = summary.key;
-  if (!profile.has_strong_proof() && (summary.is_upgrade || !profile.exchange)) return false;
+  if (!profile.has_strong_proof() && summary.is_upgrade) return false;
 
   const ByteView payload(packet.payload, packet.captured_payload_length);
   const size_t length = packet.payload_length;

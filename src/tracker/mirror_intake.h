@@ -29,7 +29,8 @@ class MirrorIntake {
   /// returned.
   std::span<FlowSummary> process_datagrams(std::span<const ByteView> datagrams, const rules::RuleSet* rules,
                                            ObserverMode mode, SummaryShedder* shedder = nullptr);
-  /// Returns the flows of the last batch that a server started, and whose replies a filter cannot recognize.
+  /// Returns the flows of the last batch with a packet that no service sent as an answer: a server's SYN, or its packet
+  /// from a closed port. For other packets, only the flow's InitiatorDetector can tell.
   std::span<const SessionKey> get_requests() const { return requests_; }
 
  private:

@@ -38,3 +38,26 @@ def test_lookups_leave_a_session_for_a_flow_from_an_unlisted_port(site: RoutedSi
 
     exchange_two_requests(site, bind_socket(site.internet, CLIENT_ADDRESSES[0], 27017))
     wait_until(lambda: any(client.endswith(":27017") for client, _ in site.get_proofs()), 2)
+
+
+def test_flow_with_port_53_gets_a_session_below_the_quota(site: RoutedSite) -> None:
+    site.deploy_seawall("enforce")
+    path = site.cluster_directory / "rules.toml"
+    tables = path.read_text().partition("\n")[2]
+    path.write_text(f"version = {site.rule_version + 1}\n{tables}[limits.default]\nmax_weak_sessions = 4\n")
+    site.run_seawall("rules", "push", path, "--confirm")
+    resolver = bind_socket(site.internet, CLIENT_ADDRESSES[0], 53)
+    for _ in range(LOOKUP_COUNT):
+        exchange_two_requests(site, resolver)
+    local = bind_socket(site.servers, UDP_SERVER, 26900)
+    for payload in (b"1", b"22", b"333"):
+        local.sendto(payload, resolver.getsockname())
+        resolver.sendto(*resolver.recvfrom(100))
+
+    def has_session() -> bool:
+        resolver.sendto(b"4444", local.getsockname())
+        resolver.sendto(b"55555", local.getsockname())
+        return any(server.endswith(":26900") for _, server in site.get_proofs())
+
+    wait_until(has_session, 2)
+    assert len(site.get_proofs()) == 1, "a look-up got a session"

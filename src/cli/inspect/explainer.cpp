@@ -68,8 +68,10 @@ class ReplayExplainer : public Explainer {
     nlohmann::json explanations = nlohmann::json::array();
     for (const TimedFrame& timed : frames) {
       // A capture's clock may step; the replay's only advances, and no further than anything is remembered.
+      const Instant mirror_time = now_;
       now_ += std::clamp<Duration>(timed.time - previous_time_, Duration::zero(), std::chrono::minutes(1));
       previous_time_ = timed.time;
+      expect_replies(confirmer_.take_requests(now_), mirror_time);
       explanations.push_back(explain_frame(timed.frame, filter_, {.now = now_, .rules = &rules_}, table_));
       Packet packet{};
       if (parse_frame(timed.frame, packet) != ParseResult::kOk) continue;
@@ -81,14 +83,16 @@ class ReplayExplainer : public Explainer {
  private:
   static constexpr size_t kSessionCountMax = 1'000'000;
 
+  void expect_replies(std::span<const SessionKey> requests, Instant time) {
+    for (const SessionKey& key : requests) state_.add_hints(std::array{Hint{key, HintKind::kExpectedReply}}, time);
+  }
+
   void mirror_frame(ByteView frame) {
     const Bytes datagram = encapsulate_frame(frame);
     std::vector<tracker::Confirmation> confirmations;
     confirmer_.add_summaries(intake_.process_datagrams(std::array{ByteView(datagram)}, &rules_, {}), rules_, now_,
                              false, confirmations);
-    for (const SessionKey& key : intake_.get_requests()) {
-      state_.add_hints(std::array{Hint{key, HintKind::kExpectedReply}}, now_);
-    }
+    expect_replies(intake_.get_requests(), now_);
     for (const tracker::Confirmation& confirmed : confirmations) {
       if (table_.get_counts().total == kSessionCountMax) {
         throw Error("the capture has more than {} sessions; split it", kSessionCountMax);

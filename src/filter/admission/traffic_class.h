@@ -8,11 +8,9 @@
 #include "packet/packet.h"
 #include "rules/lookup/server_map.h"
 #include "rules/model/reflector_ports.h"
+#include "session/hint.h"
 
 namespace seawall::filter {
-
-/// Replies to a server's own flows arrive at ports from here up, in the defaults of Linux and of Windows.
-inline constexpr uint16_t kEphemeralPortMin = 32768;
 
 /// The kinds of packets without a session. Each has its own budget. The order is that of kTrafficClasses.
 enum class TrafficClass : uint8_t {

@@ -92,6 +92,7 @@ void TrackerWorker::run_until_stopped(WorkerHandle& handle) {
     process_summaries(summaries, view);
     const Duration backlog_age = std::max(mirror_port_->get_backlog_age(), summary_port_->get_backlog_age());
     handle.report_backlog_age(backlog_age);
+    queue_expected_replies(confirmer_.take_requests(view.now - backlog_age), view.now);
     is_mirror_outdated_ &= (!mirrored.empty() || !follows_stall) && view.now < late_until_;
     are_summaries_outdated_ &= !summaries.empty() && view.now < late_until_;
     discard_outdated_output(view.now, read_clock(), view);
@@ -111,6 +112,9 @@ void TrackerWorker::run_until_stopped(WorkerHandle& handle) {
 
     timeout = backlogs_[0].empty() && backlogs_[1].empty() ? Duration(WorkerHandle::kReceiveTimeoutMax) : kFlushDelay;
     if (flush_deadline_) timeout = *flush_deadline_ - view.now;
+    if (const auto request_time = confirmer_.find_next_request_time()) {
+      timeout = std::clamp<Duration>(*request_time - view.now, 0ns, std::max<Duration>(timeout, 0ns));
+    }
   }
   flush_summaries(read_clock());
 }
@@ -183,7 +187,7 @@ void TrackerWorker::process_payloads(std::span<const ByteView> payloads, const B
       intake_.process_datagrams(payloads, view.rules, observer_mode_, shedder_.is_active() ? &shedder_ : nullptr);
   const auto restored =
       shedder_.is_active() ? shedder_.finish_batch(summaries) : std::span<const tracker::FlowSummary>();
-  if (!is_mirror_outdated_ && !intake_.get_requests().empty()) queue_expected_replies(view.now);
+  if (!is_mirror_outdated_) queue_expected_replies(intake_.get_requests(), view.now);
   if (!restored.empty()) route_summaries(restored, view);
   if (summaries.empty()) return;
   if (!flush_deadline_) flush_deadline_ = view.now + (is_busy_ ? kBusyFlushDelay : kFlushDelay);
@@ -201,8 +205,9 @@ void TrackerWorker::route_summaries(std::span<const tracker::FlowSummary> summar
   router_.route_summaries(summaries, view.now, owned_summaries_);
 }
 
-void TrackerWorker::queue_expected_replies(Instant now) {
-  const std::span<const Hint> hints = request_limiter_.select_hints(intake_.get_requests(), now);
+void TrackerWorker::queue_expected_replies(std::span<const SessionKey> requests, Instant now) {
+  if (requests.empty()) return;
+  const std::span<const Hint> hints = request_limiter_.select_hints(requests, now);
   if (hints.empty()) return;
   counters_[Counter::kHintsDropped] += hints.size() - hint_queues_.expected_replies.push(hints.data(), hints.size());
   hint_queues_.wakeup.notify();

@@ -64,7 +64,7 @@ class TrackerWorker {
   void process_payloads(std::span<const ByteView> payloads, const BatchView& view);
   void process_summaries(std::span<const Datagram> datagrams, const BatchView& view);
   void route_summaries(std::span<const tracker::FlowSummary> summaries, const BatchView& view);
-  void queue_expected_replies(Instant now);
+  void queue_expected_replies(std::span<const SessionKey> requests, Instant now);
   void shed_owned_summaries(size_t first_index, const rules::RuleSet& rules);
   /// Consumes the first `count_max` of `owned_summaries_`.
   void confirm_flows(const BatchView& view, bool is_late, size_t count_max = SIZE_MAX);

@@ -12,16 +12,6 @@ namespace {
 constexpr uint64_t kUnprovenPercentMax = 95;
 constexpr double kWeakBurstSeconds = 0.25;
 constexpr size_t kReservedServiceCapacity = 2048;
-/// Far shorter than the time for which a session makes its remote address known to the filters.
-constexpr auto kResolverPeriod = std::chrono::minutes(1);
-/// The look-ups of further pairs of a server and a resolver are limited by the quotas only.
-constexpr size_t kResolverPairCountMax = 50'000;
-
-bool is_dns_lookup(const SessionEntry& entry, SubmitKind kind) {
-  constexpr uint16_t kDnsPort = 53;
-  return entry.key.remote_port == kDnsPort && entry.key.transport == Transport::kUdp &&
-         entry.value.proof == ProofLevel::kWeak && kind == SubmitKind::kConfirmed;
-}
 
 SessionCounts add_counts(const SessionCounts& left, const SessionCounts& right) {
   return {left.total + right.total, left.weak + right.weak, left.mature + right.mature};
@@ -116,15 +106,12 @@ void InsertAdmission::admit_new(const SessionEntry& submitted, HeadroomPosition 
       offset < reservations_.size() && reservations_[offset].entry.key == key) {
     return update_existing(store_.get_state(), submitted, reservations_[offset].entry.value, accepted);
   }
-  const bool is_lookup = is_dns_lookup(submitted, kind);
-  if (is_lookup && is_redundant_lookup(key, limits)) return;
   if (uint64_t* refusal_counter = find_refusal(submitted, headroom, kind, limits)) {
     ++*refusal_counter;
     refusal_time_ = clock_.get_now();
     return;
   }
   if (kind == SubmitKind::kConfirmed && submitted.value.proof != ProofLevel::kStrong) weak_rate_.take(1);
-  if (is_lookup && resolver_pairs_.size() < kResolverPairCountMax) resolver_pairs_.insert({key.remote, key.server});
   const Tick active_until = compute_active_until(store_.get_state(), key, submitted.value.timeout_class);
   number = first_reservation_number_ + static_cast<uint32_t>(reservations_.size());
   if (reservations_.full()) reservations_.set_capacity(2 * reservations_.capacity() + 1);
@@ -133,17 +120,6 @@ void InsertAdmission::admit_new(const SessionEntry& submitted, HeadroomPosition 
   accepted.emplace_back(submitted).value.active_until = active_until;
   count_for_site(submitted, 1);
   if (headroom.set != nullptr) headroom.count_insert();
-}
-
-bool InsertAdmission::is_redundant_lookup(const SessionKey& key, const SessionLimits& limits) {
-  if (clock_.has_elapsed(resolver_period_start_, kResolverPeriod)) {
-    resolver_period_start_ = clock_.get_now();
-    resolver_pairs_.clear();
-  }
-  if (!limits.find_quota || !resolver_pairs_.contains(SessionKey{key.remote, key.server})) return false;
-  const ServiceQuota quota = limits.find_quota(key);
-  return count_service_sessions(key, quota, limits).weak + count_service_reservations(quota, limits).weak >=
-         subtract_reserve(quota.weak_count_max, limits) / 2;
 }
 
 void InsertAdmission::set_capacities(const SessionLimits& limits) {

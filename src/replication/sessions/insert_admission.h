@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <boost/circular_buffer.hpp>
 #include <span>
@@ -46,9 +45,6 @@ class InsertAdmission {
   uint64_t* find_quota_refusal(const SessionEntry& entry, HeadroomPosition headroom, const SessionLimits& limits);
   uint64_t* find_refusal(const SessionEntry& entry, HeadroomPosition headroom, SubmitKind kind,
                          const SessionLimits& limits);
-  /// Returns whether half of the unreserved weak quota is in use and the resolver of `key` recently got a session with
-  /// its server. A DNS look-up is complete when it is confirmed, so its session only makes the resolver known.
-  bool is_redundant_lookup(const SessionKey& key, const SessionLimits& limits);
   void admit_new(const SessionEntry& submitted, HeadroomPosition headroom, SubmitKind kind, const SessionLimits& limits,
                  uint64_t batch_index, std::vector<SessionEntry>& accepted);
   /// Finds the service of each reservation first, so it is too slow to call for every insert.
@@ -78,9 +74,6 @@ class InsertAdmission {
   uint64_t unproven_count_max_ = 0;
   QuotaHeadroomCache headrooms_;
   FairGrowth fair_growth_;
-  /// The keys, without ports, of the DNS look-ups that got a session since resolver_period_start_.
-  absl::flat_hash_set<SessionKey> resolver_pairs_;
-  Instant resolver_period_start_ = kNever;
   TokenBucket weak_rate_;
   double weak_burst_ = 0;
   Instant refusal_time_ = kNever;

@@ -110,56 +110,6 @@ TEST_F(AdmissionTest, QuotaOfOneServerLeavesTheOthers) {
   EXPECT_EQ(cluster.insert_sessions(5, kWeak, 2), 5);
 }
 
-class DnsAdmissionTest : public AdmissionTest {
- protected:
-  DnsAdmissionTest() {
-    cluster.limits.timeouts.fill(1000s);
-    cluster.limits.find_quota = [](const SessionKey&) { return ServiceQuota{.weak_count_max = 80}; };
-    cluster.start_all();
-  }
-
-  /// Submits UDP flows with `remote` from new server ports, and returns how many became sessions.
-  size_t insert_flows(size_t flow_count, const char* remote, ProofLevel proof = kWeak,
-                      InsertKind kind = InsertKind::kConfirmed) {
-    const Endpoint endpoint = parse_endpoint(remote);
-    std::vector<SessionEntry> entries(flow_count);
-    for (SessionEntry& entry : entries) {
-      entry.key = {endpoint.address, Address::from_ipv4(1), endpoint.port, ++server_port, Transport::kUdp};
-      entry.value.proof = proof;
-    }
-    TestNode& primary = cluster.get_node(cluster.get_primary());
-    const uint64_t previous_count = primary.table.get_counts().total;
-    primary.replica.submit_inserts(entries, kind, cluster.now);
-    cluster.run_for(500ms);
-    return primary.table.get_counts().total - previous_count;
-  }
-
-  uint16_t server_port = 40'000;
-};
-
-TEST_F(DnsAdmissionTest, LookupsLeaveHalfOfTheUnreservedQuota) {
-  EXPECT_EQ(insert_flows(100, "192.0.2.1:53"), 30);
-  EXPECT_EQ(get_primary_status().counters.refused_weak_quota, 0);
-  EXPECT_EQ(insert_flows(100, "192.0.2.1:27017"), 30);
-}
-
-TEST_F(DnsAdmissionTest, EachResolverGetsOneSessionPerMinuteBeyondThatHalf) {
-  ASSERT_EQ(insert_flows(40, "192.0.2.1:27017"), 40);
-  for (int minute = 0; minute < 2; ++minute) {
-    EXPECT_EQ(insert_flows(10, "192.0.2.1:53"), 1);
-    EXPECT_EQ(insert_flows(10, "192.0.2.2:53"), 1);
-    EXPECT_EQ(insert_flows(10, "192.0.2.1:53"), 0);
-    cluster.run_for(60s);
-  }
-}
-
-TEST_F(DnsAdmissionTest, MatureStrongAndAdoptedFlowsAreNotLimited) {
-  ASSERT_EQ(insert_flows(30, "192.0.2.1:53"), 30);
-  EXPECT_EQ(insert_flows(10, "192.0.2.1:53", kMature), 10);
-  EXPECT_EQ(insert_flows(10, "192.0.2.1:53", kStrong), 10);
-  EXPECT_EQ(insert_flows(10, "192.0.2.1:53", kWeak, InsertKind::kAdopted), 10);
-}
-
 TEST_F(AdmissionTest, WeakCapReservesAShareForMatureFlowsAndSparesStrongOnes) {
   cluster.limits.weak_count_max = 40;
   cluster.start_all();

@@ -170,6 +170,13 @@ TEST(AddressIndexTest, RemembersPairsForMinutesAfterExpiry) {
   EXPECT_EQ(index.find(entry.key.remote, entry.key.server), PairLevel::kStrongTcp);
   table.set_clock(make_test_clock(start + 482 + 26 * 240, 480));
   EXPECT_EQ(index.find(entry.key.remote, entry.key.server), PairLevel::kNone);
+
+  // Only a TCP session is remembered for hours. Each call sweeps one bucket.
+  const uint64_t pair_hash = index.hash_pair(entry.key.remote, entry.key.server);
+  for (const int minutes : {130, 260, 280}) {
+    for (int sweep = 0; sweep < 1000; ++sweep) index.set_clock(make_test_clock(start + 482 + minutes * 240, 480));
+    EXPECT_EQ(index.had_tcp_session(pair_hash), minutes < 280) << minutes;
+  }
 }
 
 TEST(AddressIndexTest, KeepsThePairOfEveryLiveSessionThroughChurnAndAHold) {

@@ -60,7 +60,7 @@ TEST(Confirmer, DoesNotMatureAFlowAcrossSilenceOrOneWayTraffic) {
   }
 }
 
-TEST(KnownConfirmerIssues, GivesNoSessionToALookupWithTwoQueriesOnOneSocket) {
+TEST(Confirmer, GivesNoSessionToALookupWithTwoQueriesOnOneSocket) {
   for (const char* mode : {"enforce", "observe"}) {
     TestTracker tracker(make_spec("generic", mode));
     const SessionKey key{kRemote, kServer, 53, 40000, Transport::kUdp};
@@ -69,7 +69,7 @@ TEST(KnownConfirmerIssues, GivesNoSessionToALookupWithTwoQueriesOnOneSocket) {
       tracker.mirror_udp(key, is_outbound, "02");
       tracker.now += 30ms;
     }
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tracker.confirmations.empty()) << mode, "confirmations");
+    EXPECT_TRUE(tracker.confirmations.empty()) << mode;
   }
 }
 
@@ -94,14 +94,24 @@ TEST(Confirmer, GivesAClientAtAReflectorPortASessionAfterOneSecond) {
   }
 }
 
-TEST(KnownConfirmerIssues, LookupsThatReuseAPortGetNoSession) {
+TEST(Confirmer, LookupsThatReuseAPortGetNoSession) {
   TestTracker tracker;
   const SessionKey key{kRemote, kServer, 53, 40000, Transport::kUdp};
   for (const char* payload : {"01", "02"}) {
     for (const bool is_outbound : {true, false}) tracker.mirror_udp(key, is_outbound, payload);
     tracker.now += 60s;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tracker.confirmations.empty()), "confirmations");
+  EXPECT_TRUE(tracker.confirmations.empty());
+}
+
+TEST(Confirmer, GivesAFlowWithAWellKnownPortASessionAtItsThirdRemotePacket) {
+  TestTracker tracker;
+  const SessionKey key{kRemote, kServer, 53, 26900, Transport::kUdp};
+  for (const char* payload : {"01", "02", "02", "03"}) {  // One is a duplicate.
+    EXPECT_EQ(tracker.get_level(key), ProofLevel::kNone);
+    for (const bool is_outbound : {true, false}) tracker.mirror_udp(key, is_outbound, payload);
+  }
+  EXPECT_EQ(tracker.get_level(key), ProofLevel::kWeak);
 }
 
 TEST(Confirmer, NeedsNewEvidenceAfterAConfirmation) {
@@ -297,10 +307,10 @@ TEST(Confirmer, GivesAnAddressFourLiveCompanions) {
     tracker.now += 60s;
     return strong_count;
   };
-  EXPECT_EQ(count_companions(100), 4);
-  EXPECT_EQ(count_companions(200), 0);
+  EXPECT_EQ(count_companions(5100), 4);
+  EXPECT_EQ(count_companions(5200), 0);
   tracker.table.set_clock({{101}, {Tick{100}}});
-  tracker.mirror_exchange({kRemote, kServer, 300, kServerPort});
+  tracker.mirror_exchange({kRemote, kServer, 5300, kServerPort});
   EXPECT_EQ(tracker.confirmations.back().proof, Proof::kCompanion);
 }
 

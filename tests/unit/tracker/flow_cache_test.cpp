@@ -25,7 +25,7 @@ TEST(FlowCache, KeepsFirstPacketsWhileTheAnswersLag) {
         summaries[index].is_outbound = is_outbound;
       }
       cache.visit_flows(summaries, {(round + (is_outbound ? 1 : 0)) * kLag},
-                        [&](const FlowSummary& summary, FlowEvidence& evidence) {
+                        [&](const FlowSummary& summary, FlowEvidence& evidence, uint32_t /*silence*/) {
                           evidence.add_summary(summary, false);
                           lost_count += is_outbound && !evidence.has_both_directions() ? 1 : 0;
                         });
@@ -71,7 +71,7 @@ size_t count_lost_handshakes(const ServerLoad& load) {
     while (step >= handshake_steps && acknowledged_count < count_joins(step + 1 - handshake_steps)) {
       add_segment(acknowledged_count++, 0, false);
     }
-    cache.visit_flows(summaries, {step}, [&](const FlowSummary& summary, FlowEvidence& evidence) {
+    cache.visit_flows(summaries, {step}, [&](const FlowSummary& summary, FlowEvidence& evidence, uint32_t /*silence*/) {
       evidence.add_summary(summary, false);
       if (evidence.find_strong_proof(Transport::kTcp) == Proof::kNone) return;
       evidence.record_confirmation(Proof::kTcp);

@@ -1,6 +1,4 @@
 // Which mirrored packets lead to hints. Half-open flows must lead to none.
-#include <gtest/gtest-spi.h>
-
 #include "tracker/request_limiter.h"
 #include "tracker_fixture.h"
 
@@ -15,54 +13,78 @@ TEST(ExpectedReply, FollowsOnlyARequestOfTheServer) {
     uint16_t server_port;
     uint16_t remote_port;
     uint8_t tcp_flags;  ///< Zero for UDP.
+    bool is_answer;     ///< The server's packet follows one of the remote.
     bool is_request;
   };
-  TestTracker tracker(rules::parse_rules(
-      "version = 1\nprotected = [{ prefix = '203.0.113.0/24', services = ['tcp/80', 'udp/20000-65535', 'udp/34197'] }]",
-      "test.toml"));
-  for (const Case& test_case : std::vector<Case>{{"a SYN from a closed port", 1000, 443, kTcpSyn, true},
-                                                 {"a SYN from an open port", 80, 443, kTcpSyn, true},
-                                                 {"a SYN-ACK", 80, 443, kTcpSyn | kTcpAck, false},
-                                                 {"a RST", 1000, 443, kTcpRst | kTcpAck, false},
-                                                 {"UDP from a closed port", 1000, 9999, 0, true},
-                                                 {"DNS from a wide range", 20000, 53, 0, true},
-                                                 {"an answer from a wide range", 27015, 50000, 0, false},
-                                                 {"a listed port's answer to a reflector", 34197, 53, 0, false}}) {
+  for (const Case& test_case :
+       std::vector<Case>{{"a SYN from a closed port", 1000, 443, kTcpSyn, false, true},
+                         {"a SYN from an open port", 80, 443, kTcpSyn, false, true},
+                         {"a SYN-ACK", 80, 443, kTcpSyn | kTcpAck, false, false},
+                         {"a RST", 1000, 443, kTcpRst | kTcpAck, false, false},
+                         {"data from an open port", 80, 443, kTcpAck, false, true},
+                         {"data that answers a segment", 80, 443, kTcpAck, true, false},
+                         {"UDP from a closed port", 1000, 9999, 0, false, true},
+                         {"DNS from a wide range", 20000, 53, 0, false, true},
+                         {"DNS from a narrow range", 5001, 53, 0, false, true},
+                         {"a heartbeat from a game port", 34197, 27010, 0, false, true},
+                         {"a heartbeat from a port without proofs", 7000, 27010, 0, false, true},
+                         {"an answer from a wide range", 27015, 50000, 0, true, false},
+                         {"an answer from a port without proofs", 7000, 50000, 0, true, false},
+                         {"a wide range's answer to a reflector", 20000, 53, 0, true, false},
+                         {"a narrow range's answer to a reflector", 5001, 53, 0, true, false},
+                         {"a listed port's answer to a reflector", 34197, 53, 0, true, false}}) {
+    TestTracker tracker(
+        rules::parse_rules("version = 1\n[[protected]]\nprefix = '203.0.113.0/24'\n"
+                           "services = ['tcp/80', 'udp/5000-5100', 'udp/7000:a2s', 'udp/20000-65535', 'udp/34197']",
+                           "test.toml"));
     const SessionKey key{kRemote, kServer, test_case.remote_port, test_case.server_port,
                          test_case.tcp_flags == 0 ? Transport::kUdp : Transport::kTcp};
-    for (const bool is_outbound : {true, false}) {
-      PacketSpec packet = make_packet(key, is_outbound);
+    const auto mirror_packet = [&](bool is_outbound) {
+      PacketSpec packet = make_packet(key, is_outbound, to_byte_view("data"));
       packet.tcp_flags = test_case.tcp_flags;
       tracker.mirror_packet(packet);
-      EXPECT_EQ(std::ranges::count(tracker.intake.get_requests(), key), is_outbound && test_case.is_request ? 1 : 0)
-          << test_case.description;
+      return tracker.count_hints();
+    };
+    EXPECT_EQ(test_case.is_answer ? mirror_packet(false) : 0, 0) << test_case.description;
+    EXPECT_EQ(mirror_packet(true), test_case.is_request ? 1 : 0) << test_case.description;
+    EXPECT_EQ(mirror_packet(false), 0) << test_case.description;
+  }
+}
+
+TEST(ExpectedReply, FollowsNoAnswerThatOvertakesItsCauseOrIsLate) {
+  TestTracker tracker;
+  tracker.mirror_udp(kKey, true, "02");
+  tracker.now += InitiatorDetector::kReorderingMax - 1ms;
+  EXPECT_TRUE(tracker.confirmer.take_requests(tracker.now).empty());
+  tracker.mirror_udp(kKey, false, "01");
+  EXPECT_EQ(tracker.count_hints(), 0);
+  tracker.is_late = true;
+  tracker.mirror_udp({kRemote, kServer, kRemotePort + 1, kServerPort}, true, "02");
+  EXPECT_EQ(tracker.count_hints(), 0);
+}
+
+TEST(ExpectedReply, FollowsNoRetransmittedAnswerButARequestAfterALongSilence) {
+  TestTracker tracker(make_spec("quake3"));
+  tracker.mirror_udp(kKey, false, "01");
+  for (const Duration silence : {0s, 1s, 2s, 4s, 8s, 16s, 21s}) {
+    tracker.now += silence;
+    tracker.mirror_udp(kKey, true, "02");
+    EXPECT_EQ(tracker.count_hints(), silence == 21s ? 1 : 0);
+  }
+  tracker.mirror_udp(kKey, false, "03");
+  tracker.mirror_udp(kKey, true, "04");
+  EXPECT_EQ(tracker.confirmer.take_requests(tracker.now).size(), 1) << "the flow stays the server's";
+}
+
+TEST(ExpectedReply, FollowsNoEchoOfASpoofedDnsQuery) {
+  for (const char* flags : {"8180", "0100"}) {
+    TestTracker tracker(rules::parse_rules(
+        "version = 1\n[[protected]]\nprefix = '203.0.113.0/24'\nservices = ['udp/50000-52000']", "test.toml"));
+    for (const bool is_outbound : {false, true}) {
+      tracker.mirror_udp({kRemote, kServer, 53, 51'000}, is_outbound,
+                         fmt::format("abcd {} 0001 0000 0000 0000 016100 0001 0001", flags));
     }
-  }
-}
-
-/// Returns the number of hints for a packet from port 51000 to port 53, if a service has ports 50000 to `last_port`.
-size_t count_dns_port_hints(uint16_t last_port, std::string_view payload) {
-  TestTracker tracker(rules::parse_rules(
-      fmt::format("version = 1\n[[protected]]\nprefix = '203.0.113.0/24'\nservices = ['udp/50000-{}']", last_port),
-      "test.toml"));
-  tracker.mirror_udp({kRemote, kServer, 53, 51'000}, true, payload);
-  return tracker.intake.get_requests().size();
-}
-
-TEST(ExpectedReply, LookupFromANarrowServiceExpectsItsReply) {
-  EXPECT_EQ(count_dns_port_hints(50'999, "01"), 1);  // The server's port is unlisted.
-  EXPECT_EQ(count_dns_port_hints(54'096, "01"), 1);  // The service has 4,097 ports.
-  // A stub resolver, one with EDNS and the AD flag, and an iterative resolver with the CD flag.
-  for (const std::string header :
-       {"abcd 0100 0001 0000 0000 0000", "abcd 0120 0001 0000 0000 0001", "abcd 0010 0001 0000 0000 0001"}) {
-    EXPECT_EQ(count_dns_port_hints(52'000, header + " 016100 0001 0001"), 1) << header;
-  }
-}
-
-TEST(ExpectedReply, FollowsNoAnswerOfANarrowServiceToAReflector) {
-  for (const std::string_view answer : {"01", "abcd 0100 0001 0000 00", "0000 0000 0000 0000 0000 0000",
-                                        "abcd 8180 0001 0000 0000 0000 016100 0001 0001"}) {
-    EXPECT_EQ(count_dns_port_hints(52'000, answer), 0) << answer;
+    EXPECT_EQ(tracker.count_hints(), 0) << flags;
   }
 }
 
@@ -97,7 +119,7 @@ TEST(ExpectedReply, FollowsNoAnswerToASpoofedSegment) {
     PacketSpec answer = make_packet({kRemote, kServer, kRemotePort, server_port, Transport::kTcp}, true);
     answer.tcp_flags = flags;
     tracker.mirror_packet(answer);
-    EXPECT_TRUE(tracker.intake.get_requests().empty()) << server_port << " " << int{flags};
+    EXPECT_EQ(tracker.count_hints(), 0) << server_port << " " << int{flags};
   }
 }
 
@@ -116,7 +138,7 @@ size_t mirror_request(TestTracker& tracker, const rules::RuleSet& rules, bool is
   return hint_count + mirror_flow_packet(tracker, rules, false);
 }
 
-// The tracker receives the packets of a flow that the remote started, so this limits the fixes of KnownHintIssues.
+// The tracker receives the packets of a flow that the remote started, until the server sends after a silence.
 TEST(ExpectedReply, ClientSocketGetsASessionIfTheMirrorLostItsFirstRequest) {
   const rules::RuleSet closed_rules(make_spec_with_closed_ports());
   for (const bool was_port_listed : {false, true}) {
@@ -128,14 +150,26 @@ TEST(ExpectedReply, ClientSocketGetsASessionIfTheMirrorLostItsFirstRequest) {
   }
 }
 
-TEST(KnownHintIssues, UdpFlowThatTheRemoteStartsAtAClosedPortGetsNoSession) {
+TEST(ClosedPort, UdpFlowThatTheRemoteStartsAtAClosedPortGetsNoSession) {
   TestTracker tracker(make_spec_with_closed_ports());
   const SessionKey key{kRemote, kServer, kRemotePort, 34197};
   tracker.mirror_exchange(key);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_level(key), ProofLevel::kNone), "get_level");
+  EXPECT_EQ(tracker.get_level(key), ProofLevel::kNone);
+  for (int step = 0; step < 300; ++step, tracker.now += 50ms) tracker.mirror_exchange(key);
+  EXPECT_TRUE(tracker.confirmations.empty());
+  EXPECT_TRUE(tracker.confirmer.get_active_flows().empty());
 }
 
-TEST(KnownHintIssues, UnprovenFlowGetsNoSessionAfterAPushClosesItsPort) {
+TEST(ClosedPort, UdpFlowThatTheServerStartsGetsASession) {
+  TestTracker tracker(make_spec_with_closed_ports());
+  const SessionKey key{kRemote, kServer, kRemotePort, 34197};
+  tracker.mirror_udp(key, true, "00");
+  tracker.mirror_exchange(key);
+  EXPECT_EQ(tracker.get_level(key), ProofLevel::kWeak);
+}
+
+// A documented limit: the mirror shows the same packets for a flow that the server starts, which the rules allow.
+TEST(ClosedPort, FlowThatTheServerContinuesAfterAPushCountsAsItsOwn) {
   TestTracker tracker(make_spec("quake3"));
   tracker.mirror_exchange(kKey);
   ASSERT_TRUE(tracker.confirmations.empty());
@@ -144,7 +178,8 @@ TEST(KnownHintIssues, UnprovenFlowGetsNoSessionAfterAPushClosesItsPort) {
     tracker.now += 1100ms;
     mirror_flow_packet(tracker, closed_rules, is_outbound);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tracker.confirmations.empty()), "confirmations");
+  ASSERT_FALSE(tracker.confirmations.empty());
+  EXPECT_EQ(tracker.confirmations[0].level, ProofLevel::kWeak);
 }
 
 TEST(ExpectedReply, IsRepeatedTwicePerSecondForAStream) {

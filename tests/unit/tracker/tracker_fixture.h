@@ -69,6 +69,11 @@ struct TestTracker {
     mirror_udp(key, false, "03");
   }
 
+  /// Returns how many hints the last packet leads to, if no other follows within the tolerated reordering.
+  size_t count_hints() {
+    return intake.get_requests().size() + confirmer.take_requests(now + InitiatorDetector::kReorderingMax).size();
+  }
+
   void add_session(const SessionKey& key, ProofLevel level, Tick active_until = {100}) {
     table.merge(std::array{SessionEntry{key, {active_until, level}}}, true);
   }
