@@ -7,11 +7,11 @@
 
 #include "base/file.h"
 #include "io/clock.h"
+#include "io/thread/periodic_thread.h"
 #include "io/thread/thread_priority.h"
 #include "node/admin/endpoints.h"
 #include "node/admin/node_report.h"
 #include "node/admin/secrets_endpoints.h"
-#include "node/attacks/periodic_thread.h"
 #include "node/node_descriptor.h"
 #include "node/workers/forwarding_probe.h"
 #include "rules/lookup/rule_set.h"
@@ -124,8 +124,9 @@ Node::Node(const ClusterDirectory& directory, std::string_view name, Role role)
       soft_state_(state_.get_node().id, host_.get_network(), state_.get_workers(), plane_->get_soft_state_handler()),
       drain_controller_(state_, host_, state_.get_workers(), *plane_, bfd_,
                         [this] { return read_routing(bfd_, state_, /*link_mtu=*/0); }),
-      admin_server_({state_.get_node().admin_address,
-                     make_admin_access(state_.get_node(), state_.get_secrets().get_credentials())}),
+      admin_server_({.address = state_.get_node().admin_address,
+                     .access = make_admin_access(state_.get_node(), state_.get_secrets().get_credentials()),
+                     .cluster_id = state_.get_secrets().get_cluster_id()}),
       monitor_server_({.address = state_.get_node().monitor_address, .body_bytes_max = 0}) {
   try {
     start_parts();
