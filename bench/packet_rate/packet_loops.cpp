@@ -12,11 +12,7 @@ class StaticWorkerHandle : public WorkerHandle {
  public:
   StaticWorkerHandle(const Site& site, const Endpoint& next_hop, Channel& channel, std::stop_token stop)
       : cluster_{.next_hop = next_hop, .routers = {{next_hop.address}, {kVethRouter.address}}},
-        view_{.rules = &site.rules,
-              .filters_in_use = kFilterCount,
-              .has_quorum = true,
-              .cluster = &cluster_,
-              .next_hop = next_hop},
+        view_{.rules = &site.rules, .filters_in_use = kFilterCount, .has_quorum = true, .cluster = &cluster_},
         channel_(channel),
         stop_(std::move(stop)) {}
 
@@ -68,7 +64,8 @@ uint64_t run_roofline(Site& site, DatagramPort& port, WorkerHandle& handle) {
       output_size += hits[index] ? 1 : 0;
     }
     // AF_XDP sends need flow hashes. Without them, loopback sends save the cost of keeping each flow in order.
-    port.send_flows({output.data(), output_size}, {flow_hashes.data(), is_loopback ? 0 : output_size}, view.next_hop);
+    port.send_flows({output.data(), output_size}, {flow_hashes.data(), is_loopback ? 0 : output_size},
+                    view.cluster->next_hop);
     hit_count += output_size;
   }
   return hit_count;

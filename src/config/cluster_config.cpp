@@ -59,7 +59,10 @@ void validate_address_families(const ClusterConfig& config, const NodeConfig& no
     require_family(node.summary_address, "summary_address", peer.summary_address, "summary_address");
   }
   for (const RouterConfig& router : config.routers) {
-    if (router.node_role.value_or(node.role) != node.role) continue;
+    if (!router.sends_to(node.role)) continue;
+    if (node.role == Role::kFilter && router.next_hop) {
+      require_family(node.packet_address, "packet_address", *router.next_hop, "next_hop");
+    }
     require_family(node.bfd_ready_address, "bfd_ready_address", router.bfd_address, "bfd_address");
     require_family(node.bfd_usable_address, "bfd_usable_address", router.bfd_address, "bfd_address");
   }
@@ -78,6 +81,19 @@ const NodeConfig& ClusterConfig::get_node(std::string_view name) const {
   throw Error("cluster.toml has no node named {}; {}", quote_value(name), suggest_word(name, names));
 }
 
+std::vector<Address> ClusterConfig::list_undeclared_routers() const {
+  const auto is_next_hop = [this](const RouterConfig& router) {
+    return router.sends_to(Role::kFilter) &&
+           (router.address == next_hop.address || router.bfd_address.address == next_hop.address);
+  };
+  std::vector<Address> addresses;
+  if (std::ranges::none_of(routers, is_next_hop)) return addresses;
+  for (const RouterConfig& router : routers) {
+    if (router.sends_to(Role::kFilter) && !router.next_hop && !is_next_hop(router)) addresses.push_back(router.address);
+  }
+  return addresses;
+}
+
 std::string parse_node_name(std::string_view text) {
   const std::string_view name = trim_spaces(text);
   const auto is_allowed = [](unsigned char letter) {
@@ -94,6 +110,11 @@ std::string parse_node_name(std::string_view text) {
 void validate_cluster_config(const ClusterConfig& config) {
   if (config.routers.size() > ClusterConfig::kRouterCountMax) {
     throw Error("{} routers are listed; the limit is {}", config.routers.size(), ClusterConfig::kRouterCountMax);
+  }
+  for (const RouterConfig& router : config.routers) {
+    if (std::ranges::find(config.routers, router.address, &RouterConfig::address)->next_hop != router.next_hop) {
+      throw Error("the [[router]] tables with address {} differ in next_hop; make it equal", to_string(router.address));
+    }
   }
   std::set<std::string> names;
   std::set<NodeId> ids;

@@ -50,6 +50,10 @@ struct RouterConfig {
   Endpoint bfd_address;  ///< Where nodes send BFD packets.
   /// If set, the router watches and sends to nodes of this role only.
   std::optional<Role> node_role;
+  /// Receives the filters' output for the packets that this router sent. The default is ClusterConfig::next_hop.
+  std::optional<Endpoint> next_hop;
+
+  bool sends_to(Role role) const { return node_role.value_or(role) == role; }
 
   bool operator==(const RouterConfig&) const = default;
 };
@@ -76,6 +80,11 @@ struct ClusterConfig {
 
   /// Throws an Error that lists the known names.
   const NodeConfig& get_node(std::string_view name) const;
+  const Endpoint& get_next_hop(const RouterConfig& router) const {
+    return router.next_hop ? *router.next_hop : next_hop;
+  }
+  /// Returns the addresses of the routers that have no next_hop and so depend on another router, the site's next_hop.
+  std::vector<Address> list_undeclared_routers() const;
   bool operator==(const ClusterConfig&) const = default;
 };
 
@@ -91,6 +100,9 @@ struct ClusterDirectory {
   /// The files of `seawall up`: NAME.log, and the optional symbolic link NAME.binary.
   std::filesystem::path get_run_directory() const { return root / "run"; }
 };
+
+/// Makes a line of cluster.toml a comment for release 0.1.0, which refuses unknown keys. This release reads the line.
+inline constexpr std::string_view kNewKeyPrefix = "#since-0.2.0 ";
 
 /// Reads and validates cluster.toml.
 ClusterConfig load_cluster_config(const std::filesystem::path& path);

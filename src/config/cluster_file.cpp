@@ -1,3 +1,6 @@
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -85,15 +88,25 @@ ClusterConfig read_cluster(const TomlTable& root) {
   for (const TomlTable& table : root.get_tables("router")) {
     config.routers.push_back({table.require("address").parse_with(parse_address), read_endpoint(table, "bfd_address")});
     if (table.contains("node_role")) config.routers.back().node_role = table.get_enum("node_role", kRoleNames);
+    if (table.contains("next_hop")) config.routers.back().next_hop = read_endpoint(table, "next_hop");
   }
   for (const TomlTable& table : root.get_tables("node")) config.nodes.push_back(read_node(table));
   return config;
 }
 
+std::string remove_new_key_prefixes(const std::string& text) {
+  std::vector<absl::string_view> lines = absl::StrSplit(text, '\n');
+  for (absl::string_view& line : lines) {
+    absl::string_view content = absl::StripLeadingAsciiWhitespace(line);
+    if (absl::ConsumePrefix(&content, {kNewKeyPrefix.data(), kNewKeyPrefix.size()})) line = content;
+  }
+  return absl::StrJoin(lines, "\n");
+}
+
 }  // namespace
 
 ClusterConfig load_cluster_config(const std::filesystem::path& path) {
-  const TomlDocument document = TomlDocument::load(path);
+  const TomlDocument document = TomlDocument::parse(remove_new_key_prefixes(read_text_file(path)), path.string());
   ClusterConfig config = read_cluster(document.get_root());
   document.refuse_unknown_keys();
   try {
@@ -150,6 +163,7 @@ std::string format_cluster_config(const ClusterConfig& config) {
     text += fmt::format("\n[[router]]\naddress = \"{}\"\nbfd_address = \"{}\"\n", to_string(router.address),
                         to_string(router.bfd_address));
     if (router.node_role) text += fmt::format("node_role = \"{}\"\n", to_string(*router.node_role));
+    if (router.next_hop) text += fmt::format("next_hop = \"{}\"\n", to_string(*router.next_hop));
   }
   for (const NodeConfig& node : config.nodes) text += "\n" + format_node_config(node);
   return text;

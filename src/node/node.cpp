@@ -13,7 +13,6 @@
 #include "node/admin/node_report.h"
 #include "node/admin/secrets_endpoints.h"
 #include "node/node_descriptor.h"
-#include "node/workers/forwarding_probe.h"
 #include "rules/lookup/rule_set.h"
 
 namespace seawall {
@@ -27,26 +26,30 @@ constexpr size_t kUsableEndpointIndex = 1;
 /// Returns the BFD addresses of the routers that watch this node.
 std::vector<Endpoint> get_router_addresses(const NodeState& state) {
   std::vector<Endpoint> addresses;
-  const Role role = state.get_node().role;
   for (const RouterConfig& router : state.get_cluster().routers) {
-    if (router.node_role.value_or(role) == role) addresses.push_back(router.bfd_address);
+    if (router.sends_to(state.get_node().role)) addresses.push_back(router.bfd_address);
   }
   return addresses;
 }
 
-std::vector<BfdEndpoint> make_bfd_endpoints(NodeState& state) {
+/// Returns a filter's next hops, in the order of get_router_addresses(). A tracker has none.
+std::vector<Endpoint> list_next_hops(const NodeState& state) {
+  std::vector<Endpoint> next_hops;
+  if (state.get_node().role != Role::kFilter) return next_hops;
+  for (const RouterConfig& router : state.get_cluster().routers) {
+    if (router.sends_to(Role::kFilter)) next_hops.push_back(state.get_cluster().get_next_hop(router));
+  }
+  return next_hops;
+}
+
+std::vector<BfdEndpoint> make_bfd_endpoints(NodeState& state, const OutputMonitor& output_monitor) {
   const std::vector<Endpoint> routers = get_router_addresses(state);
   const auto make_endpoint = [&](const Endpoint& address, Health health_min) {
     return BfdEndpoint{
         .local_address = address,
         .peer_addresses = routers,
         .is_healthy = [&state, health_min] { return state.get_health(read_clock()) >= health_min; },
-        .on_session_change =
-            [&state](size_t router_index, bool is_up) {
-              if (state.get_node().role != Role::kFilter) return;
-              const bool is_serving = state.get_health(read_clock()) != Health::kDown;
-              state.get_workers().get_next_hop_selector().record_session_change(router_index, is_up, is_serving);
-            },
+        .is_healthy_for_peer = [&output_monitor](size_t index) { return !output_monitor.is_refused(index); },
         .may_recover =
             [&state](Instant failure_time) {
               return state.is_bypassed() ||
@@ -64,7 +67,7 @@ replication::RouterSet to_router_set(const NodeState& state, uint64_t peers) {
   const Role role = state.get_node().role;
   const std::vector<RouterConfig>& routers = state.get_cluster().routers;
   for (size_t index = 0; index < routers.size(); ++index) {
-    if (routers[index].node_role.value_or(role) == role) set |= (std::exchange(peers, peers >> 1) & 1) << index;
+    if (routers[index].sends_to(role)) set |= (std::exchange(peers, peers >> 1) & 1) << index;
   }
   return set;
 }
@@ -119,7 +122,8 @@ Node::Node(const ClusterDirectory& directory, std::string_view name, Role role)
       host_(state_),
       plane_(role == Role::kFilter ? make_filter_plane(state_) : make_tracker_plane(state_)),
       input_monitor_(state_.get_node().packet_address.address, state_.get_node().bfd_ready_address.address),
-      bfd_(make_bfd_endpoints(state_),
+      output_monitor_(state_.get_node().packet_address.address, list_next_hops(state_)),
+      bfd_(make_bfd_endpoints(state_, output_monitor_),
            {state_.get_cluster().bfd_interval, static_cast<uint8_t>(state_.get_cluster().bfd_multiplier)}),
       soft_state_(state_.get_node().id, host_.get_network(), state_.get_workers(), plane_->get_soft_state_handler()),
       drain_controller_(state_, host_, state_.get_workers(), *plane_, bfd_,
@@ -144,10 +148,6 @@ void Node::start_parts() {
     spdlog::warn("the local bypass is on, so every packet is forwarded; end it with `seawall bypass off`");
   }
   state_.set_session_listener(plane_->get_session_listener());
-  if (state_.get_node().role == Role::kFilter) {
-    start_forwarding_probe();
-    output_monitor_ = std::make_unique<OutputMonitor>(state_.get_node().packet_address.address);
-  }
   add_report_endpoints();
   add_lifecycle_endpoints(*this);
   add_secrets_endpoints(state_, admin_server_);
@@ -177,7 +177,6 @@ void Node::start_parts() {
 }
 
 void Node::stop_parts() {
-  forwarding_probe_thread_ = {};
   is_stopping_ = true;
   state_.get_workers().stop_workers();
   soft_state_.stop_thread();
@@ -239,7 +238,7 @@ NodeReport Node::collect_report() {
     }
     if (auto failure = input_monitor_.describe_failure(); !failure.empty()) report.replica.unready_reason = failure;
     report.health = state_.get_health(now);
-    if (output_monitor_) report.output_failure = output_monitor_->describe_failure();
+    report.output_failure = output_monitor_.describe_failure();
     report.has_stalled_worker = state_.get_workers().has_stalled_worker(now);
     report.uptime = now - start_instant_;
   });
@@ -265,6 +264,10 @@ std::vector<NamedValue> Node::list_local_counters() {
        host_.get_disk().get_error_count() + (attack_monitor_ ? attack_monitor_->get_disk_error_count() : 0)});
   counters.push_back({"peer_refusals", "Connections refused for their cluster, key or node id.",
                       host_.get_network().get_refusal_count()});
+  counters.push_back({.name = "routers_without_next_hop",
+                      .help = "Routers that lack next_hop in the cluster file, and so depend on another router.",
+                      .value = state_.get_cluster().list_undeclared_routers().size(),
+                      .is_gauge = true});
   std::ranges::move(plane_->get_counters(), std::back_inserter(counters));
   if (attack_monitor_) std::ranges::move(attack_monitor_->get_counters(), std::back_inserter(counters));
   return counters;
@@ -302,31 +305,12 @@ void Node::run_maintenance() {
 
 void Node::check_packet_ports() {
   input_monitor_.check_input();
-  bool has_failed = !input_monitor_.describe_failure().empty();
-  if (output_monitor_ && !has_failed) {
-    NextHopSelector& selector = state_.get_workers().get_next_hop_selector();
-    const uint64_t send_failure_count = plane_->count_send_failures();
-    const auto send_probe = [this](const Endpoint& router) { return !output_monitor_->send_probe(router); };
-    selector.probe_selected_router(output_monitor_->has_new_failures(send_failure_count), send_probe);
-    if (!output_monitor_->describe_failure().empty()) selector.try_other_router(send_probe);
-    output_monitor_->check_output(selector.get_next_hop(), send_failure_count);
-    has_failed = !output_monitor_->describe_failure().empty();
+  const bool has_input = input_monitor_.describe_failure().empty();
+  const bool has_output_changed = has_input && output_monitor_.check_output(plane_->count_send_failures());
+  const bool has_failed = !has_input || !output_monitor_.describe_failure().empty();
+  if (state_.get_workers().set_output_failed(has_failed) != has_failed || has_output_changed) {
+    bfd_.notify_health_change();
   }
-  if (state_.get_workers().set_output_failed(has_failed) != has_failed) bfd_.notify_health_change();
-}
-
-void Node::start_forwarding_probe() {
-  NextHopSelector& selector = state_.get_workers().get_next_hop_selector();
-  const Address& local_address = state_.get_node().bfd_ready_address.address;
-  if (!selector.has_other_router() || local_address.is_loopback()) return;  // No router forwards to loopback.
-  forwarding_probe_thread_ = start_periodic_thread(
-      "router-probe", ForwardingProbe::compute_check_interval(state_.get_cluster()),
-      [this, &selector, probe = ForwardingProbe(state_.get_cluster(), local_address)](const std::stop_token&) mutable {
-        const auto rules = state_.get_rules();
-        if (!rules) return;
-        selector.check_forwarding(
-            [&](const Endpoint& router) { return probe.check_router(router, rules->get_spec().protected_prefixes); });
-      });
 }
 
 void Node::reserve_worker_cores() {

@@ -59,10 +59,9 @@ class Node final : public AdminApi {
   void stop_parts();
   /// Publishes changes to the node's own entry in the cluster file, such as a new worker count.
   void reconcile_roster();
-  /// Takes the node down while it cannot receive packets, or a filter cannot send to the next hop.
+  /// Takes the node down while it cannot receive packets, and withdraws a filter from each router to whose next hop it
+  /// cannot send.
   void check_packet_ports();
-  /// Starts to report to a filter's NextHopSelector which routers forward, if it has a choice.
-  void start_forwarding_probe();
   /// Moves a filter's other threads off the cores of its workers, once they no longer need them to load the table.
   void reserve_worker_cores();
   void add_report_endpoints();
@@ -76,6 +75,7 @@ class Node final : public AdminApi {
   ReplicaHost host_;
   std::unique_ptr<PacketPlane> plane_;
   InputMonitor input_monitor_;
+  OutputMonitor output_monitor_;
   BfdTransport bfd_;
   SoftStateChannel soft_state_;
   DrainController drain_controller_;
@@ -83,9 +83,7 @@ class Node final : public AdminApi {
   HttpServer admin_server_;
   HttpServer monitor_server_;
   std::optional<CrashMarker> crash_marker_;
-  std::optional<AttackMonitor> attack_monitor_;    ///< On voters.
-  std::unique_ptr<OutputMonitor> output_monitor_;  ///< On filters.
-  std::jthread forwarding_probe_thread_;
+  std::optional<AttackMonitor> attack_monitor_;  ///< On voters.
   RecentCounters recent_counters_;
   std::atomic<bool> is_stopping_ = false;
   bool is_roster_reconciled_ = false;

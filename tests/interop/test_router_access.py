@@ -203,7 +203,7 @@ def test_diverted_traffic_is_discarded_until_the_tunnel_device_is_up_again(site:
 
 
 def test_tunnel_packets_are_discarded_while_bird_is_stopped(site: RoutedSite) -> None:
-    """nftables discards the packets that follow the filters' route over `scrub`; test_link_faults.py sends one."""
+    """nftables discards the packets that follow the filters' route over `scrub`; test_return_paths.py sends one."""
     site.router.run_command(ROUTER_FILES / "tunnels", "create")
     assert find_route(site, TUNNEL_ADDRESSES["tracker"]) == "discarded\n"
     assert find_route(site, TUNNEL_ADDRESSES["filter"]).startswith(f"{TUNNEL_ADDRESSES['filter']} dev scrub ")

@@ -30,7 +30,6 @@ from test_router_access import (
 from test_router_script import write_edited_script
 
 VXLAN_HEADER = bytes.fromhex("0800000000000100")  # With the VNI of the filters' tunnel.
-PROBES_IGNORE_CARRIER = pytest.mark.xfail(raises=AssertionError, strict=True, reason="`fib` ignores carrier")
 
 
 def open_filter_output(node: Namespace) -> Callable[[str, socket.socket, bytes], None]:
@@ -174,24 +173,6 @@ def test_a_rule_without_a_priority_between_create_and_divert_bypasses_no_filter(
     assert list_diverted_servers(site) == [UDP_SERVER, IPV6_SERVER]
 
 
-def test_a_probe_returns_if_the_server_route_is_in_another_table(
-    site: RoutedSite, request: pytest.FixtureRequest
-) -> None:
-    node = create_node(site)
-    site.router.run_script("""
-        ip route add 198.51.100.0/24 dev servers table 50; ip rule add priority 2000 lookup 50
-        ip route del 198.51.100.0/24 dev servers table main; ip route add default via 203.0.113.7""")
-    send_output, receiver = open_filter_output(node), bind_socket(node, NODE_ADDRESS)
-    send_output("198.51.100.170", receiver, bytes(8))
-    assert receiver.recv(100) == bytes(8)
-    remove_server_carrier(site)
-    send_output("198.51.100.170", receiver, bytes(8))
-    send_output(CLIENT_ADDRESSES[0], receiver, b"end")
-    payloads = receive_until(receiver, b"end")
-    request.applymarker(PROBES_IGNORE_CARRIER)
-    assert payloads == b"end"
-
-
 def test_a_repeated_create_keeps_the_reverse_path_rule(site: RoutedSite) -> None:
     site.router.run_command(ROUTER_FILES / "tunnels", "create")
     script = """
@@ -201,20 +182,6 @@ def test_a_repeated_create_keeps_the_reverse_path_rule(site: RoutedSite) -> None
         }
         source "$0" create 3>&1"""
     assert set(site.router.run_command("bash", "-c", script, ROUTER_FILES / "tunnels").split()) == {"1"}
-
-
-def test_no_probe_returns_without_carrier_beside_a_covering_route(
-    site: RoutedSite, request: pytest.FixtureRequest
-) -> None:
-    node = create_node(site)
-    site.router.run_script("ip route add 198.51.0.0/16 via 203.0.113.7")
-    send_output, receiver = open_filter_output(node), bind_socket(node, NODE_ADDRESS)
-    remove_server_carrier(site)
-    send_output("198.51.100.170", receiver, bytes(8))
-    send_output(CLIENT_ADDRESSES[0], receiver, b"end")
-    payloads = receive_until(receiver, b"end")
-    request.applymarker(PROBES_IGNORE_CARRIER)
-    assert payloads == b"end"
 
 
 def test_ipv6_takes_a_backup_route_without_carrier(site: RoutedSite, request: pytest.FixtureRequest) -> None:
@@ -244,28 +211,6 @@ def test_a_protected_node_address_behind_a_route_is_closed(site: RoutedSite, req
     bind_socket(site.internet, CLIENT_ADDRESSES[0]).sendto(b"outsider", receiver.getsockname())
     request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="it is taken for a server's"))
     assert not select.select([receiver], [], [], 1)[0]
-
-
-@pytest.mark.parametrize("route_command", ["", "ip route add default via 203.0.113.7"], ids=["no_route", "default"])
-def test_a_probe_returns_only_while_the_server_link_has_carrier(
-    site: RoutedSite, route_command: str, request: pytest.FixtureRequest
-) -> None:
-    node = create_node(site)
-    site.router.run_script(route_command)
-    send_output, receiver = open_filter_output(node), bind_socket(node, NODE_ADDRESS)
-
-    def is_probe_returned() -> bool:
-        send_output("198.51.100.170", receiver, bytes(8))
-        send_output(CLIENT_ADDRESSES[0], receiver, b"end")
-        return receive_until(receiver, b"end") != b"end"
-
-    wait_until(is_probe_returned)
-    remove_server_carrier(site)
-    is_returned_without_carrier = is_probe_returned()
-    site.servers.run_script("ip link set eth0 up")
-    wait_until(is_probe_returned)
-    request.applymarker(PROBES_IGNORE_CARRIER)
-    assert not is_returned_without_carrier
 
 
 @pytest.mark.parametrize(

@@ -31,10 +31,22 @@ struct InitOptions {
   std::string tracker_tunnel_address;
 };
 
-RouterConfig parse_router(const std::string& text) {
+/// Parses ADDRESS[:BFD_PORT][=NEXT_HOP].
+RouterConfig parse_router(const std::string& argument) {
+  const std::string text = argument.substr(0, argument.find('='));
   const bool has_port = text.starts_with('[') || std::ranges::count(text, ':') == 1;
   const Endpoint bfd_address = has_port ? parse_endpoint(text) : Endpoint{parse_address(text), kBfdPort};
-  return {bfd_address.address, bfd_address};
+  RouterConfig router{bfd_address.address, bfd_address};
+  if (text != argument) router.next_hop = parse_endpoint(argument.substr(text.size() + 1));
+  return router;
+}
+
+/// If the site's next hop is one of several routers, each router gets its own packets back.
+void declare_next_hops(ClusterConfig& config) {
+  if (config.list_undeclared_routers().empty()) return;
+  for (RouterConfig& router : config.routers) {
+    if (!router.next_hop) router.next_hop = Endpoint{router.address, config.next_hop.port};
+  }
 }
 
 ClusterConfig make_cluster_config(const InitOptions& options) {
@@ -48,6 +60,7 @@ ClusterConfig make_cluster_config(const InitOptions& options) {
   if (!options.next_hop.empty()) config.next_hop = parse_endpoint(options.next_hop);
   if (!options.routers.empty()) config.routers.clear();
   for (const std::string& router : options.routers) config.routers.push_back(parse_router(router));
+  declare_next_hops(config);
   for (NodeConfig& node : config.nodes) {
     node.worker_count = options.worker_count;
     const std::string& shared =
@@ -129,7 +142,7 @@ void add_init_command(CLI::App& app) {
   auto* next_hop = command.add_option("--next-hop", options->next_hop, "Where accepted packets go, in VXLAN")
                        ->type_name("HOST:PORT");
   auto* routers = command.add_option("--router", options->routers, "A router that sends packets and runs BFD; repeats")
-                      ->type_name("ADDRESS[:BFD_PORT]")
+                      ->type_name("ADDRESS[:BFD_PORT][=NEXT_HOP]")
                       ->default_str("")
                       ->allow_extra_args(false);
   auto* hosts = command.add_option("--hosts", options->host_list_path, "Lines of NAME ROLE ADDRESS [SECOND_ADDRESS]")

@@ -5,6 +5,7 @@
 
 #include "base/file.h"
 #include "cli/cluster/node_restarter.h"
+#include "cli/cluster/return_path_check.h"
 #include "cli/cluster/rolling_upgrade.h"
 #include "cli/commands.h"
 #include "cli/common/command.h"
@@ -93,7 +94,10 @@ Duration to_duration(double seconds) { return std::chrono::round<Duration>(std::
 
 void run_upgrade(const CommonOptions& common, const UpgradeOptions& options) {
   const ClusterConfig cluster = common.load_config();
-  if (!options.is_rollback) require_complete_config(cluster, common.load_secrets());
+  if (!options.is_rollback) {
+    require_complete_config(cluster, common.load_secrets());
+    require_return_paths(common.directory, cluster, common.load_secrets());
+  }
   const replication::NodeCounts roster_counts{
       static_cast<size_t>(std::ranges::count(cluster.nodes, true, &NodeConfig::is_voter)),
       static_cast<size_t>(std::ranges::count(cluster.nodes, Role::kFilter, &NodeConfig::role))};

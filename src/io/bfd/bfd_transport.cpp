@@ -81,9 +81,11 @@ class EndpointSessions {
     for (auto& [address, peer] : peers_) {
       if (due_time_ < now) peer.session.exclude_stall(due_time_, now);
       const bool is_peer_held = is_held(peer);
-      peer.session.set_enabled(is_healthy && !is_peer_held, now);
+      const bool is_healthy_for_peer =
+          is_healthy && (!endpoint_.is_healthy_for_peer || endpoint_.is_healthy_for_peer(peer.index));
+      peer.session.set_enabled(is_healthy_for_peer && !is_peer_held, now);
       while (const auto packet = peer.session.take_due_packet(now)) peer.sender.send_packet(*packet);
-      if (is_healthy) hold_if_failed(peer);
+      if (is_healthy_for_peer) hold_if_failed(peer);
       if (!is_stopping) report_change(peer);
       deadline = std::min(deadline, peer.session.get_next_deadline());
       if (is_peer_held) deadline = std::min(deadline, poll_time);

@@ -17,6 +17,8 @@ struct BfdEndpoint {
   /// The sessions are held down while this returns false. It is called before every transmission and at least
   /// every 2 ms, or as `get_health_deadline` allows. If empty, the endpoint is always healthy, as a router's is.
   std::function<bool()> is_healthy;
+  /// Optional. While it returns false, the session with `peer_addresses[peer_index]` is held down too.
+  std::function<bool(size_t peer_index)> is_healthy_for_peer;
   /// Optional; called when the session with `peer_addresses[peer_index]` enters or leaves the Up state.
   std::function<void(size_t peer_index, bool is_up)> on_session_change;
   /// Optional. A session enters the Up state only while this returns true. `failure_time` is when it last left that

@@ -2,33 +2,43 @@
 
 #include <spdlog/spdlog.h>
 
+#include <bit>
+#include <system_error>
+#include <utility>
+
 namespace seawall {
+namespace {
 
-OutputMonitor::OutputMonitor(const Address& source)
-    : socket_(bind_udp_socket({.local = {source}, .buffer_bytes = 4096})) {}
-
-std::error_code OutputMonitor::send_probe(const Endpoint& destination) const {
+/// Sends an empty datagram. Returns why the kernel refuses it, or an empty string.
+std::string find_send_failure(int descriptor, const Endpoint& destination) {
   const auto address = SocketAddress::from_endpoint(destination);
-  const bool is_sent =
-      sendto(socket_->get_descriptor(), nullptr, 0, MSG_DONTWAIT, &address.generic, address.get_size()) == 0;
+  const int error = sendto(descriptor, nullptr, 0, MSG_DONTWAIT, &address.generic, address.get_size()) == 0 ? 0 : errno;
   // A full queue is congestion, which a withdrawal would move to the other filters.
-  return {is_sent || errno == EAGAIN || errno == ENOBUFS ? 0 : errno, std::generic_category()};
+  if (error == 0 || error == EAGAIN || error == ENOBUFS) return {};
+  return fmt::format("cannot send to the next hop {}: {}", to_string(destination),
+                     std::generic_category().message(error));
 }
 
-void OutputMonitor::check_output(const Endpoint& destination, uint64_t send_failure_count) {
-  const std::string previous_failure = describe_failure();
-  if (std::exchange(send_failure_count_, send_failure_count) == send_failure_count && previous_failure.empty()) return;
-  const std::error_code error = send_probe(destination);
-  const std::string failure =
-      error ? fmt::format("cannot send to the next hop {}: {}", to_string(destination), error.message()) : "";
-  if (failure == previous_failure) return;
-  if (error) {
-    spdlog::error("withdrawing from the routers: {}", failure);
-  } else {
-    spdlog::info("the next hop {} is reachable again", to_string(destination));
+}  // namespace
+
+OutputMonitor::OutputMonitor(const Address& source, std::vector<Endpoint> destinations)
+    : socket_(bind_udp_socket({.local = {source}, .buffer_bytes = 4096})), destinations_(std::move(destinations)) {}
+
+bool OutputMonitor::check_output(uint64_t send_failure_count) {
+  if (std::exchange(send_failure_count_, send_failure_count) == send_failure_count && refused_bits_ == 0) return false;
+  uint64_t refused_bits = 0;
+  std::string failure;
+  for (size_t index = 0; index < destinations_.size(); ++index) {
+    failure = find_send_failure(socket_->get_descriptor(), destinations_[index]);
+    refused_bits |= uint64_t{!failure.empty()} << index;
+    if (!failure.empty() && !is_refused(index)) spdlog::error("withdrawing from a router: {}", failure);
+    if (failure.empty() && is_refused(index)) {
+      spdlog::info("the next hop {} is reachable again", to_string(destinations_[index]));
+    }
   }
   const std::scoped_lock lock(mutex_);
-  failure_ = failure;
+  failure_ = std::cmp_equal(std::popcount(refused_bits), destinations_.size()) ? failure : "";
+  return refused_bits_.exchange(refused_bits) != refused_bits;
 }
 
 std::string OutputMonitor::describe_failure() const {

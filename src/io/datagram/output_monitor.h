@@ -1,8 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <string>
-#include <system_error>
+#include <vector>
 
 #include "io/datagram/udp_port.h"
 
@@ -11,24 +12,24 @@ namespace seawall {
 /// Detects that the kernel refuses every datagram to a destination, as without a route, and that this has ended.
 class OutputMonitor {
  public:
-  explicit OutputMonitor(const Address& source);
+  /// There are at most 64 `destinations`.
+  OutputMonitor(const Address& source, std::vector<Endpoint> destinations);
 
-  /// Call it periodically, from one thread, with the total of the workers' send failures. It sends an empty datagram
-  /// if that has risen or the previous one was refused.
-  void check_output(const Endpoint& destination, uint64_t send_failure_count);
+  /// Call it periodically, from one thread, with the total of the workers' send failures. It sends an empty datagram to
+  /// each destination if that has risen or one was refused. Returns whether a result of is_refused has changed.
+  bool check_output(uint64_t send_failure_count);
 
-  /// Returns whether `send_failure_count` has changed since the last check_output.
-  bool has_new_failures(uint64_t send_failure_count) const { return send_failure_count != send_failure_count_; }
+  // Any thread may call these.
 
-  /// Sends an empty datagram, and returns the error if the kernel refuses it.
-  std::error_code send_probe(const Endpoint& destination) const;
-
-  /// Returns why nothing can be sent, or an empty string. Any thread may call it.
+  bool is_refused(size_t destination_index) const { return (refused_bits_ >> destination_index & 1) != 0; }
+  /// Returns why every destination is refused, or an empty string.
   std::string describe_failure() const;
 
  private:
   std::shared_ptr<SocketQueue> socket_;
+  std::vector<Endpoint> destinations_;
   uint64_t send_failure_count_ = 0;
+  std::atomic<uint64_t> refused_bits_ = 0;
   mutable std::mutex mutex_;  ///< Guards failure_.
   std::string failure_;
 };

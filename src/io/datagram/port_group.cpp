@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
+
 #include "io/datagram/interface_monitor.h"
 #include "io/datagram/mirror_sockets.h"
 #include "io/datagram/xdp_binding.h"
@@ -63,11 +65,11 @@ class PortGroup::Port final : public UdpPort {
                   const Endpoint& destination) override {
     if (!queues_->source_ports || flow_hashes.empty()) {
       UdpPort::send_flows(payloads, flow_hashes, destination);
-    } else if (!xdp_sender_ || !xdp_sender_->prepare_destination(destination)) {
+    } else if (XdpSender* sender = find_xdp_sender(destination); sender == nullptr || !sender->prepare_batch()) {
       send_from_source_ports(payloads, flow_hashes.data(), destination);
     } else {
       for (size_t index = 0; index < payloads.size(); ++index) {
-        index += xdp_sender_->send_prefix(payloads.subspan(index), &flow_hashes[index]);
+        index += sender->send_prefix(payloads.subspan(index), &flow_hashes[index]);
         if (index < payloads.size()) send_from_source_ports({&payloads[index], 1}, &flow_hashes[index], destination);
       }
     }
@@ -79,16 +81,22 @@ class PortGroup::Port final : public UdpPort {
     std::vector<uint32_t> flow_hashes;
   };
 
+  /// Returns null if this port has no AF_XDP socket.
+  XdpSender* find_xdp_sender(const Endpoint& destination) {
+    if (!xdp_binding_ || index_ >= xdp_binding_->get_sockets().size()) return nullptr;
+    const PortGroupOptions& options = queues_->options;
+    return &xdp_senders_
+                .try_emplace(destination, *xdp_binding_->get_sockets()[index_], options.xdp_interface,
+                             options.udp.local.address, destination, *queues_->source_ports, get_mutable_counters())
+                .first->second;
+  }
+
   void follow_bindings() {
     generation_ = queues_->generation.load(std::memory_order_relaxed);
-    xdp_sender_.reset();
+    xdp_senders_.clear();
     xdp_binding_ = queues_->get_xdp_binding();
     tap_binding_ = queues_->get_tap_binding();
     const PortGroupOptions& options = queues_->options;
-    if (xdp_binding_ && index_ < xdp_binding_->get_sockets().size() && queues_->source_ports) {
-      xdp_sender_.emplace(*xdp_binding_->get_sockets()[index_], options.xdp_interface, options.udp.local.address,
-                          *queues_->source_ports, get_mutable_counters());
-    }
     std::vector<ReceiveQueue*> own_queues;
     std::vector<ReceiveQueue*> other_queues;
     const auto assign_queues = [&](const auto& queues) {
@@ -124,7 +132,7 @@ class PortGroup::Port final : public UdpPort {
   uint64_t generation_ = 0;
   std::shared_ptr<XdpBinding> xdp_binding_;
   std::shared_ptr<InterfaceBinding> tap_binding_;
-  std::optional<XdpSender> xdp_sender_;
+  std::map<Endpoint, XdpSender> xdp_senders_;        ///< By destination.
   std::array<Output, SourcePorts::kCount> outputs_;  ///< By source port. Empty between calls.
 };
 

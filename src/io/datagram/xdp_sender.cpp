@@ -11,12 +11,11 @@
 
 namespace seawall {
 
-bool XdpSender::prepare_destination(const Endpoint& destination) {
+bool XdpSender::prepare_batch() {
   if (!neighbour_monitor_.is_subscribed()) return false;
-  const bool has_changed = neighbour_monitor_.check_for_change(destination.address);
+  const bool has_changed = neighbour_monitor_.check_for_change(destination_.address);
   const Instant now = read_clock();
-  if (!has_changed && destination == destination_ && now < neighbour_expiry_) return payload_size_limit_ != 0;
-  destination_ = destination;
+  if (!has_changed && now < neighbour_expiry_) return payload_size_limit_ != 0;
   resolve_neighbour();
   neighbour_expiry_ = now + (payload_size_limit_ != 0 ? kNeighbourLifetime : kNeighbourLifetime / 20);
   return false;

@@ -13,18 +13,19 @@ namespace seawall {
 /// Sends UDP datagrams through an AF_XDP socket to a neighbour that the kernel has resolved on its interface.
 class XdpSender {
  public:
-  XdpSender(XdpSocket& socket, std::string interface_name, const Address& local, const SourcePorts& source_ports,
-            DatagramCounters& counters)
+  XdpSender(XdpSocket& socket, std::string interface_name, const Address& local, const Endpoint& destination,
+            const SourcePorts& source_ports, DatagramCounters& counters)
       : socket_(socket),
         interface_name_(std::move(interface_name)),
         local_(local),
+        destination_(destination),
         source_ports_(source_ports),
         counters_(counters) {}
 
-  /// Returns false if the next batch to `destination` must go through the kernel. That includes one batch per
+  /// Returns false if the next batch must go through the kernel. That includes one batch per
   /// kNeighbourLifetime, so that the kernel keeps verifying its neighbour entry, and one after each change of it.
-  bool prepare_destination(const Endpoint& destination);
-  /// Sends to that destination until a payload must go through the kernel, and returns the index of that payload.
+  bool prepare_batch();
+  /// Sends until a payload must go through the kernel, and returns the index of that payload.
   /// `flow_hashes` is parallel to `payloads`.
   size_t send_prefix(std::span<const ByteView> payloads, const uint32_t* flow_hashes);
 
@@ -46,10 +47,10 @@ class XdpSender {
   XdpSocket& socket_;
   std::string interface_name_;
   Address local_;
+  Endpoint destination_;
   const SourcePorts& source_ports_;
   DatagramCounters& counters_;
   NeighbourMonitor neighbour_monitor_;
-  Endpoint destination_;
   Instant neighbour_expiry_;
   OuterHeaders headers_{};  ///< Without the lengths, the checksum and the source port.
   uint64_t ip_header_sum_ = 0;

@@ -120,6 +120,13 @@ class Assessment {
     } else if (!bypassed_names.empty()) {
       add_problem(Level::kPartial, "the bypass of {} forwards attacks", fmt::join(bypassed_names, ", "));
     }
+    for (const json* filter : filters_) {
+      if (const double count = get_number(*filter, "/counters/routers_without_next_hop"); count > 0) {
+        add_problem(Level::kWarning,
+                    "{} [[router]] tables in the cluster.toml of {} lack next_hop, and fail with another router", count,
+                    filter->at("name").get<std::string>());
+      }
+    }
     const double failure_count = sum_numbers(filters_, "/recent/send_failures");
     if (2 * failure_count > sum_numbers(filters_, "/recent/packets_forwarded") && failure_count >= kPacketCountMin) {
       add_problem(Level::kUnprotected, kOutputFailureText);

@@ -8,8 +8,10 @@
 namespace seawall {
 namespace {
 
-bool is_listed_router(const ClusterConfig& cluster, const Address& address) {
-  return std::ranges::find(cluster.routers, address, &RouterConfig::address) != cluster.routers.end();
+/// Returns null if `source` is the address of no router.
+const Endpoint* find_next_hop(const ClusterConfig& cluster, const Address& source) {
+  const auto router = std::ranges::find(cluster.routers, source, &RouterConfig::address);
+  return router == cluster.routers.end() ? nullptr : &cluster.get_next_hop(*router);
 }
 
 uint64_t count_shed_packets(const filter::Filter& filter) {
@@ -41,35 +43,49 @@ void FilterWorker::process_datagrams(std::span<const Datagram> datagrams, const 
   overload_detector_.measure_utilization(view.now, datagrams.size(), read_thread_cpu_time);
   context_.overload_level = overload_detector_.update_level(view.now, port_->get_backlog_age(), datagrams.size());
   sampler_registry_.refresh_list(samplers_, sampler_generation_);
-  output_count_ = 0;
   input_age_monitor_.begin_batch(view.now, datagrams.size());
   for (ObserverMode mode = view.observer_mode; !datagrams.empty();) {
     const std::span<const Datagram> run = input_age_monitor_.take_run(datagrams, *port_, view.rules, mode);
     context_.observer_mode = mode;
     process_run(run, view);
+    while (!deferred_datagrams_.empty()) {
+      resumed_datagrams_.swap(deferred_datagrams_);
+      process_run(resumed_datagrams_, view);
+    }
   }
-  if (output_count_ == 0) return;
-  port_->send_flows({output_.data(), output_count_}, {output_flow_hashes_.data(), output_count_}, view.next_hop);
-  send_failure_count_.set(port_->get_counters().send_failure_count);
 }
 
 void FilterWorker::process_run(std::span<const Datagram> datagrams, const BatchView& view) {
+  deferred_datagrams_.clear();
+  output_count_ = 0;
   std::array<ByteView, filter::Filter::kBatchSizeMax> batch;
   size_t batch_size = 0;
-  const Endpoint* listed_source = nullptr;
+  const Endpoint* run_next_hop = nullptr;
+  const Endpoint* accepted_source = nullptr;
   for (const Datagram& datagram : datagrams) {
-    if (datagram.source != listed_source && !is_listed_router(*view.cluster, datagram.source->address)) {
-      filter_.get_verdict_counters().add({filter::Reason::kUnlistedRouter}, 1, datagram.payload.size());
-      for (const auto& sampler : samplers_)
-        sampler->sample_unlisted_datagram(datagram.payload, context_, sampling_random_());
-      continue;
+    if (datagram.source != accepted_source) {
+      const Endpoint* next_hop = find_next_hop(*view.cluster, datagram.source->address);
+      if (next_hop == nullptr) {
+        filter_.get_verdict_counters().add({filter::Reason::kUnlistedRouter}, 1, datagram.payload.size());
+        for (const auto& sampler : samplers_)
+          sampler->sample_unlisted_datagram(datagram.payload, context_, sampling_random_());
+        continue;
+      }
+      if (next_hop != run_next_hop && run_next_hop != nullptr && *next_hop != *run_next_hop) {
+        deferred_datagrams_.push_back(datagram);
+        continue;
+      }
+      run_next_hop = next_hop;
+      accepted_source = datagram.source;
     }
-    listed_source = datagram.source;
     batch[batch_size++] = datagram.payload;
     if (batch_size == batch.size()) process_batch({batch.data(), std::exchange(batch_size, 0)}, view);
   }
   if (batch_size != 0) process_batch({batch.data(), batch_size}, view);
   classify_pending_datagrams(view);
+  if (run_next_hop == nullptr || output_count_ == 0) return;
+  port_->send_flows({output_.data(), output_count_}, {output_flow_hashes_.data(), output_count_}, *run_next_hop);
+  send_failure_count_.set(port_->get_counters().send_failure_count);
 }
 
 void FilterWorker::process_batch(std::span<const ByteView> datagrams, const BatchView& view) {

@@ -47,7 +47,8 @@ class FilterWorker {
 
   void update_context(const BatchView& view);
   void process_datagrams(std::span<const Datagram> datagrams, const BatchView& view);
-  /// `context_.observer_mode` applies to all of `datagrams`.
+  /// Processes and sends those of `datagrams` that have the next hop of the first, and puts the others in
+  /// deferred_datagrams_. `context_.observer_mode` applies to all of them.
   void process_run(std::span<const Datagram> datagrams, const BatchView& view);
   /// Sheds load if necessary. What remains is classified once it fills a batch.
   void process_batch(std::span<const ByteView> datagrams, const BatchView& view);
@@ -62,6 +63,8 @@ class FilterWorker {
   filter::OutputHasher output_hasher_;
   std::array<ByteView, filter::Filter::kBatchSizeMax> pending_datagrams_;
   size_t pending_count_ = 0;
+  std::vector<Datagram> deferred_datagrams_;
+  std::vector<Datagram> resumed_datagrams_;
   filter::BatchContext context_;
   filter::BudgetDivisor budget_divisor_;
   filter::OverloadDetector overload_detector_;

@@ -55,8 +55,6 @@ struct BatchView {
   const ClusterConfig* cluster = nullptr;
   /// Changes whenever `*cluster` does.
   uint64_t cluster_generation = 0;
-  /// Where a filter sends its output. See NextHopSelector.
-  Endpoint next_hop;
   /// The operator asked this node to forward every packet, whatever the rules say.
   bool local_bypass = false;
   Health health = Health::kDown;

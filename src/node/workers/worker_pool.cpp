@@ -70,7 +70,6 @@ class WorkerPool::Worker final : public WorkerHandle {
              .silent_trackers = state.lease.silent_trackers,
              .cluster = state.cluster.get(),
              .cluster_generation = state.cluster_generation,
-             .next_hop = pool_.next_hop_selector_.get_next_hop(),
              .local_bypass = pool_.is_bypassed_.load(std::memory_order_relaxed),
              .health = state.lease.get_health(now)};
     return view_;
@@ -126,7 +125,6 @@ class WorkerPool::Worker final : public WorkerHandle {
 
 WorkerPool::WorkerPool(const ClusterConfig& cluster, NodeConfig node, Wakeup& replication_wakeup)
     : node_(std::move(node)),
-      next_hop_selector_(cluster),
       replication_wakeup_(replication_wakeup),
       states_{std::make_shared<WorkerState>(WorkerState{.cluster = std::make_shared<ClusterConfig>(cluster)})},
       current_state_(states_.back().get()) {

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "io/thread/wakeup.h"
-#include "node/workers/next_hop_selector.h"
 #include "node/workers/worker_context.h"
 
 namespace seawall {
@@ -57,7 +56,6 @@ class WorkerPool {
   // ---- Any thread ----
 
   std::shared_ptr<const WorkerState> get_state() const;
-  NextHopSelector& get_next_hop_selector() { return next_hop_selector_; }
   /// Takes no lock. It combines the lease, the heartbeats and the operator's settings.
   Health get_health(Instant now) const;
   /// Takes no lock. Returns when the health falls below `health_min` unless the lease and the heartbeats are renewed.
@@ -86,7 +84,6 @@ class WorkerPool {
   class Worker;
 
   NodeConfig node_;
-  NextHopSelector next_hop_selector_;
   Wakeup& replication_wakeup_;
   mutable std::mutex mutex_;                               ///< Guards states_. Workers never take it.
   std::deque<std::shared_ptr<const WorkerState>> states_;  ///< In ascending order of generation; never empty.
