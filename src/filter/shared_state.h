@@ -15,8 +15,8 @@
 #include "filter/admission/traffic_class.h"
 #include "filter/fragments/fragment_cache.h"
 #include "filter/fragments/unrelated_fragment_limiter.h"
-#include "filter/limits/limit_shares.h"
 #include "filter/limits/rate_meter.h"
+#include "filter/limits/site_limit.h"
 #include "filter/limits/token_bucket.h"
 #include "filter/overload/overload_detector.h"
 #include "rules/lookup/rule_set.h"
@@ -25,12 +25,6 @@
 #include "session/table.h"
 
 namespace seawall::filter {
-
-/// This filter's share of one service's limit on the traffic of weak sessions.
-struct WeakTrafficBudgets {
-  TokenBucket packets;
-  TokenBucket bytes;
-};
 
 struct SharedStateOptions {
   HashKey cache_key{};
@@ -92,7 +86,7 @@ struct SharedState {
     budgets.prefault_memory();
     join_credits.prefault_memory();
     allowances.prefault_memory();
-    weak_traffic_budgets.prefault();
+    site_limits.prefault_memory();
     rate_meter.prefault_memory();
     fragment_cache.prefault_memory();
     allowed_fragments.prefault_memory();
@@ -119,9 +113,8 @@ struct SharedState {
   BudgetTable budgets;
   JoinCreditTable join_credits;
   AllowanceTable allowances;
-  HugeArray<WeakTrafficBudgets> weak_traffic_budgets{rules::kServerIndexLimit};
   HugeArray<TokenBucket> rule_budgets{rules::kRuleCountMax};
-  LimitShares limit_shares{flow_hash};
+  SiteLimitTable site_limits;
   RateMeter rate_meter;
   FragmentCache fragment_cache;
   /// The number of TCP challenges that an address has answered, less its SYNs that this filter has admitted since.

@@ -31,14 +31,15 @@ void encode_body(const RouteChange& request, ByteWriter& writer) {
 
 void encode_body(const RouteChangeReply& reply, ByteWriter& writer) { writer.write(reply.request_id); }
 
-void encode_body(const DemandReport& report, ByteWriter& writer) {
-  for (const Demand& demand : report.demands) {
-    writer.write(demand.key);
-    writer.write(demand.amount);
+void encode_body(const LimitUsageReport& report, ByteWriter& writer) {
+  for (const auto& [key, unit, amount] : report.limits) {
+    writer.write(key.server);
+    writer.write(static_cast<uint64_t>(unit) << LimitKey::kServiceCodeBitCount | key.service_code);
+    writer.write(amount);
   }
 }
 
-void encode_body(const UsageReport& report, ByteWriter& writer) {
+void encode_body(const FlowUsageReport& report, ByteWriter& writer) {
   writer.write(report.interval_microseconds);
   for (const FlowUsage& usage : report.flows) writer.write(usage);
 }
@@ -73,14 +74,17 @@ Message decode_body(uint8_t type, ByteReader& reader) {
     case 2:
       return RouteChangeReply{reader.read<uint64_t>()};
     case 3: {
-      DemandReport report;
+      LimitUsageReport report;
       while (reader.get_remaining_size() > 0) {
-        report.demands.push_back({reader.read<LimitKey>(), reader.read<uint16_t>()});
+        const auto server = reader.read<Address>();
+        const auto code = reader.read<uint64_t>();
+        const auto unit = static_cast<LimitUnit>(code >> LimitKey::kServiceCodeBitCount);
+        report.limits.push_back({{server, code & LimitKey::kFragmentsCode}, unit, reader.read<uint16_t>()});
       }
       return report;
     }
     case 4: {
-      UsageReport report{reader.read<uint32_t>()};
+      FlowUsageReport report{reader.read<uint32_t>()};
       while (reader.get_remaining_size() > 0) report.flows.push_back(reader.read<FlowUsage>());
       return report;
     }

@@ -36,30 +36,34 @@ struct RouteChangeReply {
 
 /// Names a limit on the traffic of sessions, in the same way on every filter.
 struct LimitKey {
+  static constexpr int kServiceCodeBitCount = 62;
+  /// As a service code, it names the fragment limit of an address.
+  static constexpr uint64_t kFragmentsCode = (uint64_t{1} << kServiceCodeBitCount) - 1;
+
   Address server;
   uint64_t service_code = 0;
 
   bool operator==(const LimitKey&) const = default;
-  template <typename State>
-  friend State AbslHashValue(State state, const LimitKey& key) {
-    return State::combine(std::move(state), key.server, key.service_code);
-  }
 };
 
-struct Demand {
-  static constexpr uint16_t kWholeLimit = UINT16_MAX;
+/// Filters of release 0.1.0 send the first and the last, whose usage counts as both packets and bytes.
+enum class LimitUnit : uint8_t { kUnstated, kPackets, kBytes, kUnstatedFragments };
+
+struct LimitUsage {
+  static constexpr double kSecondsPerAmount = 0.1 / UINT16_MAX;
 
   LimitKey key;
-  uint16_t amount = 0;  ///< In units of the limit / kWholeLimit.
+  LimitUnit unit = LimitUnit::kUnstated;
+  uint16_t amount = 0;  ///< The time in which the whole limit admits the sender's traffic since its last such entry.
 
-  bool operator==(const Demand&) const = default;
+  bool operator==(const LimitUsage&) const = default;
 };
 
-/// Lists every limit of which the sending filter needs more than its equal share.
-struct DemandReport {
-  std::vector<Demand> demands;
+/// Follows a FlowUsageReport, whose interval applies to it too.
+struct LimitUsageReport {
+  std::vector<LimitUsage> limits;
 
-  bool operator==(const DemandReport&) const = default;
+  bool operator==(const LimitUsageReport&) const = default;
 };
 
 /// Says that the sending filter receives packets of a session that has a rate cap.
@@ -73,15 +77,15 @@ struct FlowUsage {
   bool operator==(const FlowUsage&) const = default;
 };
 
-struct UsageReport {
+struct FlowUsageReport {
   uint32_t interval_microseconds = 0;  ///< Since the sender's previous report, up to 0.1 s.
   std::vector<FlowUsage> flows;
 
-  bool operator==(const UsageReport&) const = default;
+  bool operator==(const FlowUsageReport&) const = default;
 };
 
 /// The index of an alternative is its type on the wire.
-using Message = std::variant<HintList, RouteChange, RouteChangeReply, DemandReport, UsageReport>;
+using Message = std::variant<HintList, RouteChange, RouteChangeReply, LimitUsageReport, FlowUsageReport>;
 
 Bytes encode_message(const Message& message);
 /// Throws DecodeError on malformed input or an unknown type.

@@ -1,5 +1,5 @@
 // Messages of the soft-state channel, and a filter's use of them.
-#include "soft_state/demand_exchange.h"
+#include "filter/limits/usage_exchange.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/unit/filter/test_filter.h"
 
@@ -16,14 +16,22 @@ void apply_hints(const soft_state::HintList& list) {
   }
 }
 
-/// No report may take away this filter's equal share, or give it more than the limit.
-void apply_demands(const soft_state::DemandReport& report) {
-  const soft_state::Context context{.now = Instant(std::chrono::seconds(1)), .filters_in_use = 4};
-  soft_state::DemandExchange exchange(
-      [](const soft_state::LimitKey& /*key*/, double share) { SEAWALL_ASSERT(share >= 0.25 && share <= 1); });
-  for (const soft_state::Demand& demand : report.demands) exchange.add_sample({demand.key, 1}, context);
-  for (const NodeId source : {1, 2}) exchange.handle_report(source, report, context.now);
-  exchange.update_shares(context);
+/// No report may take away this filter's equal share.
+void apply_usage(const soft_state::LimitUsageReport& report) {
+  static filter::TestFilter test;
+  test.context.now += std::chrono::seconds(1);
+  filter::UsageExchange exchange(test.state.rate_meter, test.state.site_limits);
+  for (const NodeId source : {1, 2}) {
+    exchange.handle_report(source, report, {.now = test.context.now, .rules = test.context.rules});
+  }
+  const uint32_t server_index = test.context.rules->find_server(filter::kServer).index;
+  for (int count = 0; count < 50; ++count) {
+    test.context.now += std::chrono::milliseconds(4);
+    const filter::SiteLimit limit(test.state.site_limits, {filter::kServer, 7}, server_index, {1000, 1000},
+                                  filter::to_bucket_time(test.context.now), 4);
+    SEAWALL_ASSERT(limit.get_debt() <= filter::SiteLimit::kBurstDebt);
+    limit.add_usage(1, 1);
+  }
 }
 
 }  // namespace
@@ -35,9 +43,10 @@ std::vector<Bytes> make_seed_inputs() {
                                                            {ipv4_key, HintKind::kActiveFlow},
                                                            {ipv6_key, HintKind::kChallengeAnswer}}}),
           soft_state::encode_message(soft_state::RouteChange{1}),
-          soft_state::encode_message(soft_state::UsageReport{7, {{1, 2, {3, 4, 5, 6}}}}),
+          soft_state::encode_message(soft_state::FlowUsageReport{7, {{1, 2, {3, 4, 5, 6}}}}),
           soft_state::encode_message(soft_state::RouteChangeReply{1}),
-          soft_state::encode_message(soft_state::DemandReport{{{{filter::kServer, 7}, 1000}}})};
+          soft_state::encode_message(
+              soft_state::LimitUsageReport{{{{filter::kServer, 7}, soft_state::LimitUnit::kBytes, 1000}}})};
 }
 
 bool test_input(ByteView input) {
@@ -49,7 +58,7 @@ bool test_input(ByteView input) {
   }
   SEAWALL_ASSERT(soft_state::decode_message(soft_state::encode_message(message)) == message);
   if (const auto* list = std::get_if<soft_state::HintList>(&message)) apply_hints(*list);
-  if (const auto* report = std::get_if<soft_state::DemandReport>(&message)) apply_demands(*report);
+  if (const auto* report = std::get_if<soft_state::LimitUsageReport>(&message)) apply_usage(*report);
   return true;
 }
 

@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "filter/admission/icmp_rank.h"
-#include "filter/limits/weak_traffic_limit.h"
 
 namespace seawall::filter {
 namespace {
@@ -15,9 +14,8 @@ using rules::Prerequisite;
 /// after the client has acknowledged the server's reply, and other segments may be in flight before that.
 constexpr uint8_t kAdoptionPacketCount = 4;
 
-/// Up to this limit, every admitted fragment counts as demand. Samples would be seconds apart, and in between the other
-/// filters would take the share that this one uses.
-constexpr uint32_t kCountedFragmentRateMax = 1000;
+/// Up to this debt of the limit on weak traffic, active flows within their guaranteed rate get its tokens.
+constexpr BucketTime kActiveFlowDebtMax = SiteLimit::kBurstDebt * 3 / 2;
 
 /// The values of SharedState::first_fragment_verdicts.
 constexpr uint32_t kFirstFragmentPassed = 0;
@@ -282,12 +280,12 @@ Reason FlowAdmission::admit_active_flow(const Candidate& candidate, Rank rank) {
   if (limits.session_cap == rules::SessionCap::kOff) {
     return charger_.charge_active_flow(candidate, rank, false);
   }
-  const WeakTrafficLimit weak_limit(state_, packet, candidate.server.index, *candidate.service, now_, filters_in_use_);
-  if (countdown_.select_next()) weak_limit.sample_demand();
-  const bool exceeds_weak_limit = weak_limit.get_debt() > (is_heavy_address ? WeakTrafficLimit::kExcessDebtMax
-                                                                            : WeakTrafficLimit::kActiveFlowDebtMax);
+  const SiteLimit weak_limit = find_weak_limit(state_.site_limits, packet.destination, candidate.server.index,
+                                               *candidate.service, now_, filters_in_use_);
+  const bool exceeds_weak_limit =
+      weak_limit.get_debt() > (is_heavy_address ? SiteLimit::kBurstDebt : kActiveFlowDebtMax);
   const Reason reason = charger_.charge_active_flow(candidate, rank, exceeds_weak_limit);
-  if (!exceeds_weak_limit && is_admission(reason)) weak_limit.add_packets(1);
+  if (!exceeds_weak_limit && is_admission(reason)) weak_limit.add_usage(1, packet.ip_length);
   return reason;
 }
 
@@ -491,12 +489,6 @@ bool FlowAdmission::try_drop_incomplete_datagram(const Packet& packet) {
   return true;
 }
 
-void FlowAdmission::raise_fragment_share(Candidate& candidate) {
-  const double share = state_.limit_shares.get_share({candidate.packet->destination, LimitShares::kFragmentsCode});
-  candidate.rate =
-      static_cast<uint32_t>(std::clamp<double>(share * filters_in_use_ * candidate.rate, candidate.rate, UINT32_MAX));
-}
-
 // Anyone can forge a weak session and then send fragments from its address, so heavy and weak addresses rank lower.
 Reason FlowAdmission::admit_later_fragment(Candidate& candidate) {
   const uint64_t pair_hash = hash_pair(*candidate.packet);
@@ -520,19 +512,14 @@ Reason FlowAdmission::admit_later_fragment(Candidate& candidate) {
   charger_.select_budget(candidate, TrafficClass::kFragment);
   charger_.add_load(candidate);
   if (rank == Rank::kInvalid) return admit_unrelated_fragment(candidate, pair_hash);
-  const bool is_divided_by_demand = filters_in_use_ > 1 && candidate.rate != 0;
-  const uint32_t site_rate = candidate.rate;
-  const bool is_near_limit = candidate.budget->bucket.total.get_debt(now_) > LimitShares::kNearLimitDebt;
-  if (is_divided_by_demand) raise_fragment_share(candidate);
-  const Reason reason = charger_.charge_attempt(candidate, rank);
-  const soft_state::LimitKey key{candidate.packet->destination, LimitShares::kFragmentsCode};
-  if (is_divided_by_demand && (is_near_limit || state_.limit_shares.get_share(key) != 0)) {
-    if (is_admission(reason) && site_rate <= kCountedFragmentRateMax) {
-      state_.limit_shares.add_sample({key, 1.0 / site_rate});
-    } else if (countdown_.select_next()) {
-      state_.limit_shares.add_sample({key, double{SampleCountdown::kPeriod} / site_rate});
-    }
+  // A session's fragments all reach one filter, which may use more than its equal share while the site has room.
+  const SiteLimit limit(state_.site_limits, {candidate.packet->destination, soft_state::LimitKey::kFragmentsCode},
+                        candidate.server.index, {candidate.rate, UINT32_MAX}, now_, filters_in_use_);
+  if (limit.get_debt() <= SiteLimit::kBurstDebt) {
+    candidate.rate = std::min<uint64_t>(uint64_t{candidate.rate} * filters_in_use_, UINT32_MAX);
   }
+  const Reason reason = charger_.charge_attempt(candidate, rank);
+  if (is_admission(reason)) limit.add_usage(1, 0);
   return reason;
 }
 

@@ -38,8 +38,6 @@ class FlowAdmission {
   /// Returns whether an admitted first fragment must be dropped, because a later one of its datagram was. The remaining
   /// ones are then dropped too. Call it before record_first_fragment, which lets the retransmission pass.
   bool try_drop_incomplete_datagram(const Packet& packet);
-  /// Scales the selected rate to this filter's share by demand, because a session's fragments all reach one filter.
-  void raise_fragment_share(Candidate& candidate);
   Reason admit_later_fragment(Candidate& candidate);
 
   /// Returns the admissions, challenge answers and first fragments since the last call of clear_new_flows, which each

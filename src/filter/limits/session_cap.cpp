@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "filter/limits/weak_traffic_limit.h"
-
 namespace seawall::filter {
 namespace {
 
@@ -14,6 +12,15 @@ std::optional<rules::TrafficRate> find_fixed_cap(const rules::CompiledService& s
   if (packet.protocol != kProtocolUdp || !profile.has_session_cap()) return std::nullopt;
   const auto to_cap = [](uint32_t stated_rate) { return stated_rate == 0 ? UINT32_MAX : stated_rate; };
   return rules::TrafficRate{to_cap(profile.session_packets_per_second), to_cap(profile.session_bytes_per_second)};
+}
+
+/// Returns whether one sample like `packet` stands for so much of an equal share of the limit on weak traffic that
+/// sampling error could cost other sessions packets.
+bool needs_exact_count(const rules::ServerLimits& limits, const Packet& packet, uint32_t filters_in_use) {
+  constexpr uint64_t kSamplesPerSecondMin = 20;
+  const uint64_t packet_rate_min = kSamplesPerSecondMin * SampleCountdown::kPeriod * filters_in_use;
+  return limits.weak_packets_per_second < packet_rate_min ||
+         limits.weak_bytes_per_second < packet_rate_min * packet.ip_length;
 }
 
 /// Returns whether routers may send `packet` to another filter than the other packets of its flow.
@@ -58,28 +65,26 @@ bool SessionCap::is_capped(const Packet& packet, const FragmentCache::Session& s
                       cap,
                       rule_version_};
   };
-  const auto find_weak_limit = [&] {
-    const WeakTrafficLimit limit(state_, packet, server.index, service, now_, filters_in_use_);
-    if (is_sampled) limit.sample_demand();
-    return limit;
+  const auto find_limit = [&] {
+    return find_weak_limit(state_.site_limits, packet.destination, server.index, service, now_, filters_in_use_);
   };
   RateMeter& meter = state_.rate_meter;
   if (is_sampled && may_reach_another_filter(packet)) meter.report_sample(session.flow_hash, rule_version_);
   if (has_suspects_ && meter.is_metered(session.flow_hash)) {
     const FlowRate rate = meter.measure(session.flow_hash, packet.ip_length, get_flow_limits(), now_);
     if (rate == FlowRate::kOverCap && fixed_cap) return true;
-    if (is_weak && rate != FlowRate::kNormal) {
-      const WeakTrafficLimit limit = find_weak_limit();
-      if (rate >= FlowRate::kExcess && limit.get_debt() > WeakTrafficLimit::kExcessDebtMax) return true;
-      limit.add_packets(1);
+    if (is_weak && (rate != FlowRate::kNormal || needs_exact_count(limits, packet, filters_in_use_))) {
+      const SiteLimit limit = find_limit();
+      if (rate >= FlowRate::kExcess && limit.get_debt() > SiteLimit::kBurstDebt) return true;
+      limit.add_usage(1, packet.ip_length);
       return false;
     }
   }
   if (!is_sampled) return false;
   if (is_weak) {
-    const WeakTrafficLimit limit = find_weak_limit();
-    limit.add_packets(SampleCountdown::kPeriod);
-    if (limit.get_debt() > LimitShares::kNearLimitDebt) {
+    const SiteLimit limit = find_limit();
+    limit.add_usage(SampleCountdown::kPeriod, SampleCountdown::kPeriod * packet.ip_length, /*is_estimate=*/true);
+    if (limit.exceeds_equal_share() || needs_exact_count(limits, packet, filters_in_use_)) {
       meter.add_sample(session.flow_hash, packet.ip_length, get_flow_limits(), now_);
       return false;
     }

@@ -3,34 +3,61 @@
 namespace seawall::filter {
 namespace {
 
-/// Every filter reports to every other, so this keeps the messages per filter independent of their number.
-constexpr Duration kReportIntervalPerFilter = std::chrono::milliseconds(1);
-constexpr Duration kReportedIntervalMax = std::chrono::milliseconds(100);
+using namespace std::chrono_literals;
+
+/// Every filter reports to every other, so these keep the messages per filter independent of their number.
+constexpr BucketTime kReportCostPerFilter = kBucketSecond / 1000;
+constexpr Duration kIdleIntervalPerFilter = 6ms;
+constexpr Duration kIdleIntervalMin = 100ms;
+/// Lets the first reports of a flood go out without delay.
+constexpr int kReportBurst = 3;
+
+constexpr Duration kReportedIntervalMax = 100ms;
 constexpr BucketTime kReportBacklogMax = kBucketSecond / 8;
 /// Four fifths of a microsecond, because the sender's clock may be faster.
 constexpr BucketTime kReportedMicrosecondCost = kBucketSecond / 1'250'000;
 
 }  // namespace
 
-void UsageExchange::send_report(const soft_state::Context& context) {
+void UsageExchange::send_reports(const soft_state::Context& context) {
+  const auto peer_count = static_cast<int>(context.other_filters.count());
+  const Duration idle_interval = std::max(kIdleIntervalMin, kIdleIntervalPerFilter * peer_count);
+  const auto is_reporting = [&](const Peer& peer) { return peer.report_time > context.now - 3 * idle_interval; };
+  const auto reporting_count = static_cast<float>(1 + std::ranges::count_if(peers_, is_reporting));
+  limits_.set_reporting_fraction(reporting_count / static_cast<float>(context.filters_in_use));
+
+  const BucketTime now = to_bucket_time(context.now);
+  const BucketTime cost = kReportCostPerFilter * peer_count;
+  if (sent_reports_.get_debt(now) > (kReportBurst - 1) * cost) return;
   const Duration interval = context.now - report_time_;
-  if (interval < kReportIntervalPerFilter * static_cast<int>(context.other_filters.count())) return;
-  soft_state::UsageReport report{
-      static_cast<uint32_t>(std::min(interval, kReportedIntervalMax) / std::chrono::microseconds(1)),
-      meter_.take_usage()};
-  if (report.flows.empty()) return;
+  const soft_state::FlowUsageReport flow_report{static_cast<uint32_t>(std::min(interval, kReportedIntervalMax) / 1us),
+                                                meter_.take_usage()};
+  const soft_state::LimitUsageReport limit_report{limits_.take_usage(now)};
+  if (flow_report.flows.empty() && limit_report.limits.empty() && interval < idle_interval) return;
   report_time_ = context.now;
-  context.send_message(context.other_filters, std::move(report));
+  sent_reports_.take(now, cost);
+  context.send_message(context.other_filters, flow_report);
+  context.send_message(context.other_filters, limit_report);
 }
 
-void UsageExchange::handle_report(NodeId source, const soft_state::UsageReport& report, Instant now) {
-  // After a stall, the reports of many intervals arrive at once, and would make a steady flow look like a burst.
-  const BucketTime time = to_bucket_time(now);
-  if (!reported_intervals_.at(source).try_take(time, report.interval_microseconds * kReportedMicrosecondCost,
-                                               kReportBacklogMax)) {
+// After a stall, the reports of many intervals arrive at once, and would make steady traffic look like a burst.
+void UsageExchange::handle_report(NodeId source, const soft_state::FlowUsageReport& report,
+                                  const soft_state::Context& context) {
+  const BucketTime now = to_bucket_time(context.now);
+  if (!peers_.at(source).reported_intervals.try_take(now, report.interval_microseconds * kReportedMicrosecondCost,
+                                                     kReportBacklogMax)) {
     return;
   }
-  for (const soft_state::FlowUsage& usage : report.flows) meter_.add_remote_usage(usage, time);
+  for (const soft_state::FlowUsage& usage : report.flows) meter_.add_remote_usage(usage, now);
+}
+
+void UsageExchange::handle_report(NodeId source, const soft_state::LimitUsageReport& report,
+                                  const soft_state::Context& context) {
+  Peer& peer = peers_.at(source);
+  peer.report_time = context.now;
+  const BucketTime now = to_bucket_time(context.now);
+  if (context.rules == nullptr || peer.reported_intervals.get_debt(now) > kReportBacklogMax) return;
+  for (const soft_state::LimitUsage& usage : report.limits) limits_.add_remote_usage(usage, *context.rules, now);
 }
 
 }  // namespace seawall::filter

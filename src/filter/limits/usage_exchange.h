@@ -3,23 +3,33 @@
 #include <array>
 
 #include "filter/limits/rate_meter.h"
+#include "filter/limits/site_limit.h"
 #include "soft_state/context.h"
 
 namespace seawall::filter {
 
-/// Connects this filter's RateMeter with those of the other filters. The soft-state thread calls it.
+/// Tells the other filters what this one has used of the sessions' caps and of the site-wide limits, and charges what
+/// they have used. The soft-state thread calls it.
 class UsageExchange {
  public:
-  explicit UsageExchange(RateMeter& meter) : meter_(meter) {}
+  UsageExchange(RateMeter& meter, SiteLimitTable& limits) : meter_(meter), limits_(limits) {}
 
-  /// Sends this filter's report if it is due and not empty.
-  void send_report(const soft_state::Context& context);
-  void handle_report(NodeId source, const soft_state::UsageReport& report, Instant now);
+  /// Sends this filter's reports if they are due. An empty one shows that this filter is neither dead nor cut off.
+  void send_reports(const soft_state::Context& context);
+  void handle_report(NodeId source, const soft_state::FlowUsageReport& report, const soft_state::Context& context);
+  void handle_report(NodeId source, const soft_state::LimitUsageReport& report, const soft_state::Context& context);
 
  private:
+  struct Peer {
+    TokenBucket reported_intervals;
+    Instant report_time = Instant::min();
+  };
+
   RateMeter& meter_;
+  SiteLimitTable& limits_;
   Instant report_time_;
-  std::array<TokenBucket, kNodeCountMax> reported_intervals_{};  ///< By sender.
+  TokenBucket sent_reports_{};
+  std::array<Peer, kNodeCountMax> peers_{};
 };
 
 }  // namespace seawall::filter

@@ -52,23 +52,17 @@ void FilterSoftState::handle_message(NodeId source, const soft_state::Message& m
     context.send_message(soft_state::NodeSet().set(source), soft_state::RouteChangeReply{request->request_id});
   } else if (const auto* reply = std::get_if<soft_state::RouteChangeReply>(&message)) {
     announcer_.handle_reply(source, *reply);
-  } else if (const auto* usage = std::get_if<soft_state::UsageReport>(&message)) {
-    usage_exchange_.handle_report(source, *usage, context.now);
+  } else if (const auto* usage = std::get_if<soft_state::FlowUsageReport>(&message)) {
+    usage_exchange_.handle_report(source, *usage, context);
   } else {
-    demand_exchange_.handle_report(source, std::get<soft_state::DemandReport>(message), context.now);
+    usage_exchange_.handle_report(source, std::get<soft_state::LimitUsageReport>(message), context);
   }
 }
 
 Duration FilterSoftState::send_pending(const Context& context) {
   send_new_flows(context);
   advance_route_changes(context);
-  soft_state::DemandSample sample;
-  for (size_t count = 0; count < filter::LimitShares::kSampleCountMax && state_.limit_shares.try_take_sample(sample);
-       ++count) {
-    demand_exchange_.add_sample(sample, context);
-  }
-  demand_exchange_.update_shares(context);
-  usage_exchange_.send_report(context);
+  usage_exchange_.send_reports(context);
   return handover_log_.is_streaming(context.now) ? kStreamingInterval : kPollInterval;
 }
 

@@ -26,11 +26,10 @@ struct FilterSoftStateQueues {
 };
 
 /// Stores the hints that a filter receives, exchanges flows with the other nodes before routers start or stop using
-/// it, and exchanges its demand for the limits on sessions' traffic.
+/// it, and exchanges its usage of the limits on sessions' traffic.
 class FilterSoftState final : public SoftStateHandler {
  public:
-  explicit FilterSoftState(filter::SharedState& state)
-      : state_(state), demand_exchange_(std::bind_front(&filter::LimitShares::set_share, &state.limit_shares)) {}
+  explicit FilterSoftState(filter::SharedState& state) : state_(state) {}
 
   /// Call it once per worker, before the channel starts.
   FilterSoftStateQueues& add_worker() { return queues_.emplace_back(get_wakeup()); }
@@ -66,8 +65,7 @@ class FilterSoftState final : public SoftStateHandler {
   soft_state::HandoverLog fragment_log_;
   Instant answer_time_ = Instant::min();
   soft_state::RouteAnnouncer announcer_;
-  soft_state::DemandExchange demand_exchange_;
-  filter::UsageExchange usage_exchange_{state_.rate_meter};
+  filter::UsageExchange usage_exchange_{state_.rate_meter, state_.site_limits};
   bool was_serving_ = false;
   bool is_loading_ = true;
   std::atomic<Handover> handover_ = Handover::kIdle;

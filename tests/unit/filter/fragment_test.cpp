@@ -326,37 +326,16 @@ TEST(KnownFragmentIssues, ForgedFirstFragmentsCannotFillTheReassemblyMemory) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(admitted_count, kReassemblyCapacity), "admitted_count");
 }
 
-TEST(Fragments, AllCountAsDemandAtALowLimit) {
-  TestFilter test("[limits.default]\nfragment_packets_per_second = 100");
-  test.context.filters_in_use = 4;
-  test.add_session(make_udp(kPlayer, 5000));
-  for (uint16_t identification = 0; identification < 12; ++identification) {
-    ASSERT_EQ(test.get_reason(make_fragment(make_udp(kPlayer, 5000), identification, 1480)), Reason::kFragment);
-  }
-  double limit_seconds = 0;
-  for (soft_state::DemandSample sample; test.state.limit_shares.try_take_sample(sample);) {
-    limit_seconds += sample.limit_seconds;
-  }
-  EXPECT_NEAR(limit_seconds, 0.1, 0.001);  // The first two are below LimitShares::kNearLimitDebt.
-}
-
-TEST(Fragments, OfAnAllowedFlowCountAsDemandAndUseTheRaisedShare) {
+TEST(Fragments, OfAnAllowedFlowUseMoreThanAnEqualShare) {
   TestFilter test("[[rule]]\naction = 'allow'\nprotocol = 'udp'\ndestination_port = 9000");
   test.context.filters_in_use = 8;
   const auto make_packet = [](uint32_t number) {
     return make_fragment(make_udp(kPlayer, 5000, kServer, 9000), number / 3, number % 3 * 1480);
   };
-  soft_state::DemandSample sample;
-  test.send_traffic(10'000, 1s,
-                    [](uint32_t number) { return make_fragment(make_udp(make_spoofed_address(number), 0), 1, 1480); });
-  EXPECT_FALSE(test.state.limit_shares.try_take_sample(sample)) << "unrelated fragments are no demand";
-  test.send_traffic(3000, 2s, make_packet);
-  EXPECT_TRUE(test.state.limit_shares.try_take_sample(sample));
-
-  test.state.limit_shares.set_share({kServer, LimitShares::kFragmentsCode}, 0.5);
-  test.send_traffic(3000, 1s, make_packet);
-  EXPECT_EQ(test.send_traffic(3000, 3s, make_packet)[Reason::kFragmentBudget], 0);
-  EXPECT_LE(test.send_traffic(30'000, 3s, make_packet)[Reason::kFragment], 2500 * 4);
+  for (int step = 0; step < 300; ++step) {
+    ASSERT_EQ(test.send_traffic(3000, 10ms, make_packet)[Reason::kFragmentBudget], 0);
+    test.state.site_limits.take_usage(to_bucket_time(test.context.now));
+  }
 }
 
 TEST(Fragments, AreSubjectToBlockRulesAndTheSessionCap) {

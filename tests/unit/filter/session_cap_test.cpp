@@ -152,7 +152,7 @@ class SpreadSession {
           filters_.emplace_back("[[protected]]\nprefix = '2001:db8:2::/48'\n[limits.default]\n" + limits);
       test.context.filters_in_use = kFilterCount;
       test.add_session(session, proof);
-      exchanges_.emplace_back(test.state.rate_meter);
+      exchanges_.emplace_back(test.state.rate_meter, test.state.site_limits);
     }
   }
 
@@ -175,16 +175,22 @@ class SpreadSession {
  private:
   void exchange_reports(bool delivers_reports) {
     for (NodeId source = 0; source < kFilterCount; ++source) {
-      exchanges_[source].send_report({.now = now_,
-                                      .other_filters = soft_state::NodeSet((1 << kFilterCount) - 1).reset(source),
-                                      .send_encoded = [&](NodeId target, const soft_state::EncodedMessage& message) {
-                                        messages_.emplace_back(source, target, message);
-                                      }});
+      exchanges_[source].send_reports({.now = now_,
+                                       .other_filters = soft_state::NodeSet((1 << kFilterCount) - 1).reset(source),
+                                       .filters_in_use = kFilterCount,
+                                       .send_encoded = [&](NodeId target, const soft_state::EncodedMessage& message) {
+                                         messages_.emplace_back(source, target, message);
+                                       }});
     }
     if (!delivers_reports) return;
     for (const auto& [source, target, message] : std::exchange(messages_, {})) {
-      exchanges_[target].handle_report(source, std::get<soft_state::UsageReport>(soft_state::decode_message(*message)),
-                                       now_);
+      const soft_state::Message decoded = soft_state::decode_message(*message);
+      const soft_state::Context context{.now = now_, .rules = filters_[target].context.rules};
+      if (const auto* report = std::get_if<soft_state::FlowUsageReport>(&decoded)) {
+        exchanges_[target].handle_report(source, *report, context);
+      } else {
+        exchanges_[target].handle_report(source, std::get<soft_state::LimitUsageReport>(decoded), context);
+      }
     }
   }
 

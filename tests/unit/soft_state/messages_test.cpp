@@ -8,7 +8,8 @@ TEST(SoftStateMessages, SurviveTheEncodingAndRefuseTruncation) {
   for (const Message& message :
        std::vector<Message>{HintList{{{make_key(1), HintKind::kActiveFlow}, {ipv6_key, HintKind::kProvisionalFlow, 7}}},
                             RouteChange{5}, RouteChange{5, true}, RouteChangeReply{6},
-                            DemandReport{{{{ipv6_key.server, 9}, 1234}}}, UsageReport{7, {{1, 2, {3, 4, 5, 6}}}}}) {
+                            LimitUsageReport{{{{ipv6_key.server, 9}, LimitUnit::kBytes, 1234}}},
+                            FlowUsageReport{7, {{1, 2, {3, 4, 5, 6}}}}}) {
     const Bytes encoded = encode_message(message);
     EXPECT_EQ(decode_message(encoded), message);
     EXPECT_THROW(decode_message(ByteView(encoded).first(encoded.size() - 1)), DecodeError);
@@ -26,6 +27,20 @@ TEST(SoftStateMessages, HaveTheDocumentedLayout) {
   EXPECT_EQ(decode_message(encoded), (Message{HintList{{{make_key(1, 2, 53), HintKind::kFirstFragment}}}}));
   encoded[1] = 0x85;
   EXPECT_THROW(decode_message(encoded), DecodeError) << "an unknown kind";
+}
+
+TEST(SoftStateMessages, OfRelease010StateNoUnit) {
+  Bytes encoded{3};
+  ByteWriter writer(encoded);
+  const Address server = make_key(1).server;
+  for (const uint64_t service_code : {uint64_t{9}, UINT64_MAX}) {
+    writer.write(server);
+    writer.write(service_code);
+    writer.write(uint16_t{1234});
+  }
+  const LimitUsageReport expected{{{{server, 9}, LimitUnit::kUnstated, 1234},
+                                   {{server, LimitKey::kFragmentsCode}, LimitUnit::kUnstatedFragments, 1234}}};
+  EXPECT_EQ(decode_message(encoded), Message{expected});
 }
 
 }  // namespace

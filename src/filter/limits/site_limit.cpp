@@ -1,0 +1,148 @@
+#include "filter/limits/site_limit.h"
+
+#include <algorithm>
+
+namespace seawall::filter {
+namespace {
+
+using soft_state::LimitUnit;
+using soft_state::LimitUsage;
+
+constexpr auto kRelaxed = std::memory_order_relaxed;
+constexpr std::array kUnits{LimitUnit::kPackets, LimitUnit::kBytes};
+
+// Debts of the site's bucket: a filter may borrow the whole rate up to the first, and nothing from the second.
+constexpr BucketTime kWholeRateDebt = kBucketSecond / 5;
+constexpr BucketTime kNoBorrowingDebt = kBucketSecond * 3 / 8;
+/// The debt jumps here when borrowing ends, so that it does not resume while a flood uses all equal shares.
+constexpr BucketTime kSiteDebtMax = kBucketSecond * 7 / 8;
+
+/// A filter reports whenever it has used this much of its equal share, unless that took over a second. So a flood that
+/// is spread thinly over many services causes no reports.
+constexpr uint32_t kReportedShareNanoseconds = 125'000'000;
+constexpr int kUnreportedAgeMillisecondsMax = 1000;
+constexpr uint32_t kUnreportedNanosecondsMax = 1'000'000'000;
+constexpr uint32_t kQueuedBit = 1U << 31;
+/// Account::local_fraction is a moving average over this much usage.
+constexpr double kLocalFractionSeconds = 0.5;
+
+BucketTime convert_seconds(double seconds) {
+  return static_cast<BucketTime>(std::min(seconds, 1.0) * kBucketSecond) + 1;
+}
+uint16_t to_millisecond(BucketTime time) { return static_cast<uint16_t>(time / (kBucketSecond / 1000)); }
+
+}  // namespace
+
+// Services with equal ports never collide. Others share a limit with probability 2^-20 per pair.
+SiteLimitTable::Accounts& SiteLimitTable::find_accounts(uint32_t server_index, uint64_t service_code) const {
+  return accounts_[(server_index + (service_code * 0x9e37'79b9'7f4a'7c15 >> 32)) % rules::kServerIndexLimit];
+}
+
+void SiteLimitTable::add_site_usage(Account& account, uint16_t amount, bool is_local, BucketTime now) const {
+  const double seconds = amount * LimitUsage::kSecondsPerAmount;
+  const double fraction = account.local_fraction.load(kRelaxed);
+  const double change = ((is_local ? UINT16_MAX : 0) - fraction) * seconds / kLocalFractionSeconds;
+  account.local_fraction.store(static_cast<uint16_t>(fraction + change), kRelaxed);
+  // Silent filters may be cut off and use as much as the others, or they may have crashed. Their shares are lent only
+  // while the limit is not exceeded, and only up to the borrowers' own, so all partitions stay within twice the limit.
+  const BucketTime debt = account.site_bucket.get_debt(now);
+  const double usable_fraction = std::min(1.0F, reporting_fraction_.load(kRelaxed) * (debt > kWholeRateDebt ? 1 : 2));
+  const BucketTime cost = convert_seconds(seconds / usable_fraction);
+  const bool ends_borrowing = debt < kNoBorrowingDebt && debt + cost >= kNoBorrowingDebt;
+  account.site_bucket.take(now, ends_borrowing ? kSiteDebtMax - debt : std::min(cost, kSiteDebtMax - debt));
+}
+
+std::vector<LimitUsage> SiteLimitTable::take_usage(BucketTime now) {
+  std::vector<LimitUsage> limits;
+  for (QueuedAccount queued; limits.size() < kQueueCapacity && queue_.pop(queued);) {
+    Account& account = *queued.account;
+    const double seconds = (account.unreported_nanoseconds.exchange(0, kRelaxed) & ~kQueuedBit) * 1e-9;
+    account.unreported_since_millisecond.store(to_millisecond(now), kRelaxed);
+    const auto amount = static_cast<uint16_t>(std::min<double>(seconds / LimitUsage::kSecondsPerAmount, UINT16_MAX));
+    add_site_usage(account, amount, /*is_local=*/true, now);
+    limits.push_back({queued.key, queued.unit, amount});
+  }
+  return limits;
+}
+
+void SiteLimitTable::add_remote_usage(const LimitUsage& usage, const rules::RuleSet& rules, BucketTime now) {
+  const rules::ServerRef server = rules.find_server(usage.key.server);
+  if (server.policy == nullptr) return;
+  Accounts& accounts = find_accounts(server.index, usage.key.service_code);
+  if (usage.unit != LimitUnit::kBytes) add_site_usage(accounts[0], usage.amount, /*is_local=*/false, now);
+  if (usage.unit != LimitUnit::kPackets) add_site_usage(accounts[1], usage.amount, /*is_local=*/false, now);
+}
+
+SiteLimit::SiteLimit(SiteLimitTable& table, const soft_state::LimitKey& key, uint32_t server_index,
+                     rules::TrafficRate rate, BucketTime now, uint32_t filters_in_use)
+    : table_(table),
+      accounts_(table.find_accounts(server_index, key.service_code)),
+      key_(key),
+      rates_{rate.packets_per_second, rate.bytes_per_second},
+      filters_in_use_(filters_in_use),
+      now_(now) {
+  if (rates_[0] == 0 || rates_[1] == 0) equal_share_debt_ = debt_ = kDebtMax;
+  for (const SiteLimitTable::Account& account : accounts_) {
+    BucketTime debt = account.equal_share_bucket.get_debt(now);
+    equal_share_debt_ = std::max(equal_share_debt_, debt);
+    if (debt > kBurstDebt && compute_borrowing_divisor(account) != 0) {
+      const double burst_fraction =
+          std::max(account.local_fraction.load(kRelaxed) * 1.0 / UINT16_MAX, 1.0 / filters_in_use);
+      const auto borrowing_debt = static_cast<double>(account.borrowing_bucket.get_debt(now));
+      debt = std::min(debt, static_cast<BucketTime>(borrowing_debt / burst_fraction));
+    }
+    debt_ = std::max(debt_, debt);
+  }
+}
+
+double SiteLimit::compute_borrowing_divisor(const SiteLimitTable::Account& account) const {
+  // Usage counts before it is reported, so a filter that cannot report falls back to its equal share.
+  const BucketTime site_debt =
+      account.site_bucket.get_debt(now_) +
+      (account.unreported_nanoseconds.load(kRelaxed) & ~kQueuedBit) * (kBucketSecond / 1'000'000'000);
+  if (filters_in_use_ == 1 || site_debt >= kNoBorrowingDebt) return 0;
+  if (site_debt <= kWholeRateDebt) return 1;
+  const double excess = static_cast<double>(site_debt - kWholeRateDebt) / (kNoBorrowingDebt - kWholeRateDebt);
+  return 1 + (filters_in_use_ - 1) * excess * excess;
+}
+
+void SiteLimit::add_usage(uint32_t packet_count, uint32_t byte_count, bool is_estimate) const {
+  if (rates_[0] == 0 || rates_[1] == 0) return;
+  const std::array counts{packet_count, byte_count};
+  for (size_t index = 0; index < kUnits.size(); ++index) {
+    SiteLimitTable::Account& account = accounts_[index];
+    const double seconds = static_cast<double>(counts[index]) / rates_[index];
+    account.equal_share_bucket.try_take(now_, convert_seconds(seconds * filters_in_use_), kDebtMax);
+    if (filters_in_use_ == 1) continue;
+    // At a low limit one sample can exceed the burst of borrowing. It lowers that rate through the site's bucket
+    // instead.
+    if (!is_estimate && equal_share_debt_ > kBurstDebt) {
+      account.borrowing_bucket.try_take(now_, convert_seconds(seconds * compute_borrowing_divisor(account)), kDebtMax);
+    }
+    add_unreported_usage(index, seconds);
+  }
+}
+
+void SiteLimit::add_unreported_usage(size_t unit_index, double seconds) const {
+  SiteLimitTable::Account& account = accounts_[unit_index];
+  std::atomic<uint32_t>& unreported = account.unreported_nanoseconds;
+  const auto is_due = [this](uint64_t word) {
+    return word * std::max(filters_in_use_, 8U) >= kReportedShareNanoseconds;
+  };
+  uint32_t word = unreported.load(kRelaxed);
+  // The age is signed, because another thread may have read the clock later.
+  const auto age = static_cast<int16_t>(to_millisecond(now_) - account.unreported_since_millisecond.load(kRelaxed));
+  if (!is_due(word) && std::abs(age) > kUnreportedAgeMillisecondsMax) {
+    unreported.store(0, kRelaxed);
+    account.unreported_since_millisecond.store(to_millisecond(now_), kRelaxed);
+  }
+  if ((word & ~kQueuedBit) < kUnreportedNanosecondsMax) {
+    const auto cost = static_cast<uint32_t>(std::min(seconds, 0.1) * 1e9);
+    word = unreported.fetch_add(cost, kRelaxed) + cost;
+  }
+  if (!is_due(word) || (word & kQueuedBit) != 0 || (unreported.fetch_or(kQueuedBit, kRelaxed) & kQueuedBit) != 0)
+    return;
+  if (!table_.queue_.bounded_push({&account, key_, kUnits[unit_index]})) unreported.fetch_and(~kQueuedBit, kRelaxed);
+}
+
+}  // namespace seawall::filter

@@ -1,0 +1,359 @@
+#include <deque>
+#include <numeric>
+
+#include "filter/limits/usage_exchange.h"
+#include "tests/unit/filter/test_filter.h"
+#include "tests/unit/soft_state/test_context.h"
+
+namespace seawall::filter {
+namespace {
+
+using namespace std::chrono_literals;
+
+using Rates = std::vector<double>;  ///< Fractions of the limit, by filter.
+
+double sum_rates(const Rates& rates) { return std::reduce(rates.begin(), rates.end()); }
+
+/// Filters that exchange their usage of one limit, on a simulated clock. Each polls its workers every 10 ms.
+class TestSite {
+ public:
+  struct Node {
+    TestFilter test;
+    soft_state::TestContext context;
+    UsageExchange exchange{test.state.rate_meter, test.state.site_limits};
+    Bytes datagram;
+    double due_packet_count = 0;
+    size_t partition = 0;
+    Instant poll_time;
+  };
+
+  explicit TestSite(uint32_t filter_count) {
+    for (NodeId id = 0; id < filter_count; ++id) {
+      Node& node = nodes.emplace_back();
+      node.context.filters_in_use = node.test.context.filters_in_use = filter_count;
+      for (NodeId other = 0; other < filter_count; ++other) node.context.other_filters.set(other, other != id);
+      node.poll_time = now_ + id % 10 * 1ms;
+    }
+    offer_traffic({}, 100ms);
+  }
+
+  /// Makes the traffic of each filter one weak session, or its later fragments, under the default limits.
+  void use_sessions(bool uses_fragments) {
+    packets_per_second_max = uses_fragments ? 5000 : 125'000'000 / 1428;
+    const Bytes payload(1400);
+    for (uint32_t id = 0; id < nodes.size(); ++id) {
+      PacketSpec packet = make_udp(make_spoofed_address(id), 5000);
+      packet.payload = payload;
+      nodes[id].test.add_session(packet, ProofLevel::kWeak);
+      packet.fragment_offset = uses_fragments ? 1480 : 0;
+      nodes[id].datagram = build_datagram(packet);
+    }
+  }
+
+  /// Offers `rates` for `duration`, and returns the mean rates that pass.
+  Rates offer_traffic(const Rates& rates, Duration duration) {
+    Rates passed_rates(rates.size());
+    const double rate_per_packet = 1s / std::chrono::duration<double>(duration) / packets_per_second_max;
+    for (const Instant end = now_ + duration; now_ < end; now_ += 1ms) {
+      passed_counts_.push_back(0);
+      for (size_t id = 0; id < rates.size(); ++id) {
+        Node& node = nodes[id];
+        node.due_packet_count += rates[id] * packets_per_second_max / 1000;
+        for (; node.due_packet_count >= 1; --node.due_packet_count) {
+          const bool is_passed = send_packet(node);
+          ++(is_passed ? passed_counts_.back() : drop_count_);
+          passed_rates[id] += is_passed ? rate_per_packet : 0;
+        }
+      }
+      exchange_reports();
+    }
+    return passed_rates;
+  }
+
+  int count_drops(const Rates& rates, Duration duration) {
+    drop_count_ = 0;
+    offer_traffic(rates, duration);
+    return drop_count_;
+  }
+
+  /// Moves a stream of `rate` to the next filter five times, each at another phase of the reports.
+  int count_drops_of_moving_stream(double rate) {
+    int drop_count = 0;
+    for (size_t index = 0; index < 6; ++index) {
+      Rates rates(nodes.size());
+      rates[index % nodes.size()] = rate;
+      drop_count += count_drops(rates, 1017ms);
+    }
+    return drop_count;
+  }
+
+  /// Returns the most that has passed in any second, as a multiple of the limit.
+  double compute_peak_rate() const {
+    int sum = 0;
+    int peak = 0;
+    for (size_t index = 0; index < passed_counts_.size(); ++index) {
+      sum += passed_counts_[index] - (index >= 1000 ? passed_counts_[index - 1000] : 0);
+      peak = std::max(peak, sum);
+    }
+    return static_cast<double>(peak) / packets_per_second_max;
+  }
+
+  std::deque<Node> nodes;
+  int packets_per_second_max = 5000;
+  Duration report_delay = 1ms;
+  bool are_reports_stalled = false;
+
+ private:
+  struct Report {
+    Instant arrival_time;
+    NodeId source;
+    NodeId target;
+    soft_state::Message message;
+  };
+
+  bool send_packet(Node& node) {
+    node.test.context.now = now_;
+    if (!node.datagram.empty()) return node.test.classify_datagram(node.datagram).is_forwarded();
+    const SiteLimit limit(node.test.state.site_limits, {kServer}, node.test.context.rules->find_server(kServer).index,
+                          {static_cast<uint32_t>(packets_per_second_max), UINT32_MAX}, to_bucket_time(now_),
+                          node.test.context.filters_in_use);
+    if (limit.get_debt() > SiteLimit::kBurstDebt) return false;
+    limit.add_usage(1, 0);
+    return true;
+  }
+
+  void exchange_reports() {
+    for (NodeId source = 0; source < nodes.size(); ++source) {
+      Node& node = nodes[source];
+      node.context.now = now_;
+      node.context.rules = node.test.context.rules;
+      if (now_ < node.poll_time) continue;
+      node.poll_time = now_ + 10ms;
+      node.exchange.send_reports(node.context);
+      for (const auto& [target, messages] : std::exchange(node.context.sent_messages, {})) {
+        if (node.partition != nodes[target].partition) continue;
+        for (const auto& message : messages) reports_.push_back({now_ + report_delay, source, target, message});
+      }
+    }
+    for (; !are_reports_stalled && !reports_.empty() && reports_.front().arrival_time <= now_; reports_.pop_front()) {
+      const auto& [arrival_time, source, target, message] = reports_.front();
+      Node& node = nodes[target];
+      if (const auto* report = std::get_if<soft_state::FlowUsageReport>(&message)) {
+        node.exchange.handle_report(source, *report, node.context);
+      } else {
+        node.exchange.handle_report(source, std::get<soft_state::LimitUsageReport>(message), node.context);
+      }
+    }
+  }
+
+  Instant now_{1h};
+  int drop_count_ = 0;
+  std::vector<int> passed_counts_;  ///< By millisecond.
+  std::deque<Report> reports_;
+};
+
+/// The parameters are the number of filters, and whether the streams are later fragments or weak sessions.
+class SiteLimitTest : public TestSite, public testing::TestWithParam<std::tuple<int, bool>> {
+ protected:
+  SiteLimitTest() : TestSite(std::get<0>(GetParam())) { use_sessions(std::get<1>(GetParam())); }
+};
+
+TEST_P(SiteLimitTest, MovingStreamLosesNothing) { EXPECT_EQ(count_drops_of_moving_stream(0.85), 0); }
+
+TEST_P(SiteLimitTest, UnequalStreamsLoseNothing) { EXPECT_EQ(count_drops({0.36, 0.6}, 10s), 0); }
+
+TEST_P(SiteLimitTest, DrainLosesNothing) {
+  EXPECT_EQ(count_drops({0.85}, 1s), 0);
+  nodes[0].context.is_serving = false;
+  EXPECT_EQ(count_drops({0, 0.85}, 250ms), 0);
+  nodes[0].partition = 1;
+  for (Node& node : nodes) --node.context.filters_in_use;
+  EXPECT_EQ(count_drops({0, 0.85}, 2s), 0);
+}
+
+TEST_P(SiteLimitTest, PulsesAtEveryFilterStayWithinTheLimit) {
+  const Rates rates(nodes.size(), 0.95);
+  const auto count_admitted = [&] {
+    count_drops({}, 310ms);
+    return 0.95 * 0.2 * static_cast<double>(nodes.size()) * packets_per_second_max - count_drops(rates, 200ms);
+  };
+  count_admitted();
+  double admitted_count = 0;
+  for (int pulse = 0; pulse < 6; ++pulse) admitted_count += count_admitted();
+  EXPECT_LE(admitted_count, (6 * 0.51 + 1) * packets_per_second_max) << "the limit, and a burst of 1 s";
+}
+
+TEST_P(SiteLimitTest, FloodAfterAMovedStreamStaysBelowTwiceTheLimit) {
+  const auto filter_count = static_cast<double>(nodes.size());
+  const auto count_admitted = [&](double site_rate, std::chrono::milliseconds duration) {
+    return site_rate * packets_per_second_max * static_cast<double>(duration.count()) / 1000 -
+           count_drops(std::vector(nodes.size(), site_rate / filter_count), duration);
+  };
+  for (const Duration phase : {0ms, 30ms, 60ms}) {
+    for (size_t id = 0; id < nodes.size(); ++id) {
+      Rates rates(nodes.size());
+      rates[id] = 0.8;
+      count_drops(rates, 300ms);
+    }
+    // With the last phase, half of the filters keep a little more than their equal share.
+    count_drops(std::vector(nodes.size() / 2, phase == 60ms ? 1.2 / filter_count : 0), 200ms + phase);
+    const double burst_count = count_admitted(60, 100ms);
+    EXPECT_LT(burst_count + count_admitted(4, 900ms), 2 * packets_per_second_max);
+    count_drops({}, 10s);
+  }
+}
+
+TEST_P(SiteLimitTest, StreamThatReturnsToAFilterLosesNothing) {
+  for (size_t index = 0; index < 20; ++index) {
+    Rates rates(nodes.size());
+    rates[index % std::min<size_t>(nodes.size(), 3)] = 0.8;
+    EXPECT_EQ(count_drops(rates, 717ms), 0) << "move " << index;
+  }
+}
+
+TEST_P(SiteLimitTest, StreamWithPausesKeepsItsBurst) {
+  count_drops({0.85}, 1s);
+  for (int burst = 0; burst < 5; ++burst) {
+    count_drops({}, 490ms);
+    EXPECT_EQ(count_drops({10}, 15ms), 0) << "burst " << burst;
+  }
+}
+
+TEST_P(SiteLimitTest, CrashOfOtherFiltersCostsAStreamNoPacket) {
+  EXPECT_EQ(count_drops({0.85}, 1s), 0);
+  for (size_t id = 1; id <= nodes.size() / 2; ++id) nodes[id].partition = id;
+  EXPECT_EQ(count_drops({0.85}, 4s), 0);
+}
+
+TEST_P(SiteLimitTest, StreamNearItsLimitMovesWithoutALoss) { EXPECT_EQ(count_drops_of_moving_stream(0.95), 0); }
+
+TEST_P(SiteLimitTest, StreamMovesWithoutALossSoonAfterAFlood) {
+  offer_traffic(Rates(nodes.size(), 4.0 / static_cast<double>(nodes.size())), 2s);
+  offer_traffic({}, 700ms);
+  EXPECT_EQ(count_drops_of_moving_stream(0.85), 0);
+}
+
+TEST_P(SiteLimitTest, SteadyStreamsBelowALowLimitLoseNothing) {
+  packets_per_second_max = 5000;
+  for (Node& node : nodes) node.test.push_rules("[limits.default]\nweak_packets_per_second = 5000");
+  Rates rates(nodes.size(), 0.56 / static_cast<double>(nodes.size()));
+  rates[0] += 0.28;
+  EXPECT_EQ(count_drops(rates, 60s), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sites, SiteLimitTest, testing::Combine(testing::Values(2, 3, 8), testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(LargeSite, SiteLimitTest, testing::Values(std::tuple(16, false)));
+
+TEST(SiteLimit, OneOf64FiltersGetsTheWholeLimit) {
+  TestSite site(64);
+  site.offer_traffic({}, 400ms);
+  EXPECT_EQ(site.count_drops_of_moving_stream(0.95), 0);
+}
+
+TEST(SiteLimit, BusyFiltersDivideTheLimitWithMaxMinFairness) {
+  TestSite site(16);
+  const Rates rates{0.1, 0.2, 3, 0.5};
+  site.offer_traffic(rates, 1s);
+  const Rates passed_rates = site.offer_traffic(rates, 10s);
+  const Rates expected{0.1, 0.2, 0.35, 0.35};
+  for (size_t id = 0; id < rates.size(); ++id) EXPECT_NEAR(passed_rates[id], expected[id], id < 2 ? 0.001 : 0.01);
+  EXPECT_NEAR(sum_rates(passed_rates), 1, 0.001);
+}
+
+TEST(SiteLimit, FloodStaysWithinTheLimitInAnyPartition) {
+  for (const size_t filter_count : {2, 8, 16}) {
+    TestSite site(filter_count);
+    const Rates flood(filter_count, 5);
+    for (const size_t partition_count : {1, 2, 16}) {
+      for (size_t id = 0; id < filter_count; ++id) site.nodes[id].partition = id % partition_count;
+      site.offer_traffic(flood, 1s);
+      EXPECT_NEAR(sum_rates(site.offer_traffic(flood, 1s)), 1, 0.01) << filter_count << " " << partition_count;
+    }
+  }
+}
+
+TEST(SiteLimit, PartitionsTogetherPassAtMostTwiceTheLimitAtAnyLoad) {
+  for (const size_t partition_count : {2, 3, 16}) {
+    for (const double site_rate : {1.9, 2.1, 3.0, 15.0}) {
+      TestSite site(16);
+      for (size_t id = 0; id < 16; ++id) site.nodes[id].partition = id % partition_count;
+      const Rates rates(16, site_rate / 16);
+      site.offer_traffic(rates, 5s);
+      EXPECT_LT(sum_rates(site.offer_traffic(rates, 1s)), 2) << partition_count << " " << site_rate;
+    }
+  }
+}
+
+TEST(SiteLimit, EachPulseStaysBelowTwiceTheLimit) {
+  TestSite site(16);
+  for (const Duration pause : {300ms, 1000ms, 5000ms, 20'000ms}) {
+    site.offer_traffic({0.1}, pause);
+    EXPECT_LT(sum_rates(site.offer_traffic(Rates(16, 5), 500ms)), 2) << pause.count();
+  }
+}
+
+TEST(SiteLimit, WorstSecondOfAFloodIsWithinTheDocumentedBound) {
+  struct Case {
+    uint32_t filter_count;
+    Duration report_delay;
+    double peak_rate_max;
+  };
+  for (const Case& test_case : {Case{2, 1ms, 1.6}, Case{8, 1ms, 1.6}, Case{16, 1ms, 1.6}, Case{64, 1ms, 1.8},
+                                Case{16, 20ms, 2}, Case{64, 20ms, 3.5}}) {
+    for (const double preceding_rate : {0.0, 0.95}) {
+      TestSite site(test_case.filter_count);
+      site.report_delay = test_case.report_delay;
+      site.offer_traffic({preceding_rate}, 1500ms);
+      site.offer_traffic(Rates(test_case.filter_count, 5), 1200ms);
+      EXPECT_LT(site.compute_peak_rate(), test_case.peak_rate_max)
+          << test_case.filter_count << " filters, " << preceding_rate;
+    }
+  }
+}
+
+TEST(SiteLimit, ReportsThatArriveTogetherAfterAStallCostNoPacket) {
+  TestSite site(2);
+  for (const bool is_stalled : {false, true, false}) {
+    site.are_reports_stalled = is_stalled;
+    EXPECT_EQ(site.count_drops({0.6, 0.3}, 3s), 0);
+  }
+}
+
+/// Returns the messages that one of `filter_count` filters sends to another in 1 s, while it passes `packet_rate`
+/// packets per second that are spread over `server_count` servers with a limit of 200,000.
+std::vector<soft_state::Message> list_reports(uint32_t filter_count, uint32_t server_count, uint32_t packet_rate) {
+  TestSite::Node node;
+  node.context.filters_in_use = filter_count;
+  for (NodeId id = 1; id < filter_count; ++id) node.context.other_filters.set(id);
+  for (uint32_t number = 0; number < packet_rate; ++number) {
+    const uint32_t server_index = number % server_count;
+    SiteLimit(node.test.state.site_limits, {Address::from_ipv4(server_index)}, server_index, {200'000, 125'000'000},
+              to_bucket_time(node.context.now), filter_count)
+        .add_usage(1, 600);
+    if (number % (packet_rate / 1000) != 0) continue;
+    node.context.now += 1ms;
+    node.exchange.send_reports(node.context);
+  }
+  return node.context.sent_messages[1];
+}
+
+size_t count_bytes(const std::vector<soft_state::Message>& messages) {
+  size_t byte_count = 0;
+  for (const soft_state::Message& message : messages) byte_count += soft_state::encode_message(message).size();
+  return byte_count;
+}
+
+TEST(SiteLimit, ReportsPerFilterDoNotGrowWithTheFilterCount) {
+  for (const uint32_t filter_count : {4, 16, 64}) {
+    const std::vector<soft_state::Message> messages = list_reports(filter_count, 1000, 2'000'000);
+    EXPECT_LE((messages.size() / 2 - 3) * (filter_count - 1), 1000) << filter_count;
+    EXPECT_LE(count_bytes(messages) * (filter_count - 1), 8'000'000) << filter_count;
+  }
+}
+
+TEST(SiteLimit, CarpetFloodCausesOnlyEmptyReports) {
+  EXPECT_LE(count_bytes(list_reports(64, 45'000, 5'000'000)), 3 * 6);
+}
+
+}  // namespace
+}  // namespace seawall::filter
