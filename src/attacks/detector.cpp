@@ -120,7 +120,8 @@ void AttackDetector::record_attack(const std::string& target, const ServiceTraff
              .target = target,
              .prefix = current.prefix,
              .server_name = current.server_name,
-             .start_time = start_time};
+             .start_time = start_time,
+             .strong_session_count = 0};
   }
   const Traffic& rates = current.traffic;
   quiet_seconds_[event.id] = 0;
@@ -134,6 +135,11 @@ void AttackDetector::record_attack(const std::string& target, const ServiceTraff
   event.totals.add_traffic(rates, measurement.seconds);
   event.totals.trim_breakdowns(rates);
   event.session_count += count_sessions(target, measurement);
+  if (event.strong_session_count && measurement.strong_session_counts.contains(target)) {
+    // A session that gains strong proof may have begun before the event.
+    event.strong_session_count =
+        std::min(*event.strong_session_count + measurement.strong_session_counts.at(target), event.session_count);
+  }
 }
 
 size_t AttackDetector::count_active_events(const std::function<bool(const Event&)>& is_counted) const {

@@ -15,6 +15,8 @@ struct Measurement {
   std::optional<Breakdown> session_counts;
   /// At most this long before `seconds`, no tracker measured: the site was stopped or paused, or no filter answered.
   double gap_seconds_max = 0;
+  /// Sessions that began with strong proof in that time or gained it, by target.
+  Breakdown strong_session_counts;
 };
 
 /// Starts, updates and ends the events of an EventLog.

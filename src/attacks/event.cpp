@@ -62,6 +62,7 @@ json describe_vectors(const Traffic& totals) { return describe_breakdown(totals.
 void to_json(json& encoded, const Event& event) {
   encoded["format_version"] = kEventFormatVersion;
   visit_fields(event, [&](const char* name, const auto& value) { encoded[name] = value; });
+  if (event.strong_session_count) encoded["strong_session_count"] = *event.strong_session_count;
 }
 
 void from_json(const json& encoded, Event& event) {
@@ -76,6 +77,8 @@ void from_json(const json& encoded, Event& event) {
     }
     field.get_to(value);
   });
+  if (encoded.contains("strong_session_count"))
+    event.strong_session_count = encoded["strong_session_count"].get<double>();
   // The id becomes a file name.
   if (event.id.empty() || event.id.find_first_not_of("0123456789abcdef-") != std::string::npos) {
     throw Error("the attack event has an invalid id");
@@ -111,6 +114,7 @@ json describe_event(const Event& event) {
           {"duration_seconds", (event.last_seen_time - event.start_time + 500) / 1000},
           {"packets_per_second", std::llround(event.packets_per_second)},
           {"bits_per_second", std::llround(event.bits_per_second)},
+          {"stopped_per_second", std::llround(event.stopped_per_second)},
           {"peak_packets_per_second", std::llround(event.peak_packets_per_second)},
           {"peak_bits_per_second", std::llround(event.peak_bits_per_second)},
           {"packets", std::llround(totals.packets)},
@@ -127,6 +131,8 @@ json describe_event(const Event& event) {
             {"priority_flows", std::llround(totals.priority_flows)},
             {"refused_flows", std::llround(totals.refused_flows)},
             {"new_sessions", std::llround(event.session_count)}}}};
+  if (event.strong_session_count) description["joins"]["strong_sessions"] = std::llround(*event.strong_session_count);
+  return description;
 }
 
 json describe_events(const std::vector<Event>& events) {

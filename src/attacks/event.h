@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "attacks/traffic.h"
 #include "base/address.h"
 
@@ -27,6 +29,8 @@ struct Event {
   double peak_packets_per_second = 0;
   double peak_bits_per_second = 0;
   double session_count = 0;  ///< Established at the target during the attack.
+  /// Those among them whose proof a blind attacker cannot forge. Events of builds before 0.2.0 lack it.
+  std::optional<double> strong_session_count;
   Traffic totals;
 
   bool is_active() const { return stage == Stage::kStarted; }

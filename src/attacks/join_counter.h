@@ -37,4 +37,9 @@ class JoinCounter {
   uint64_t next_index_ = 0;
 };
 
+struct JoinCounters {
+  JoinCounter all;
+  JoinCounter strong;  ///< Sessions that begin with strong proof, or gain it.
+};
+
 }  // namespace seawall::attacks

@@ -29,10 +29,10 @@ constexpr auto kReflectionVectors = std::to_array<std::pair<uint16_t, std::strin
 });
 
 std::string_view classify_vector(const PacketSample& sample) {
-  if (sample.is_malformed) return "malformed";
+  if (sample.content == PacketSample::Content::kMalformed) return "malformed";
   if (sample.fragment == Fragment::kLater) return "fragment_flood";
   if (sample.reason == Reason::kSessionCap) return "session_flood";
-  if (sample.reason == Reason::kQuery || sample.reason == Reason::kQueryBudget) return "query_flood";
+  if (sample.content == PacketSample::Content::kQuery) return "query_flood";
   if (sample.protocol == kProtocolUdp) {
     for (const auto& [port, vector] : kReflectionVectors) {
       if (port == sample.source_port) return vector;

@@ -2,12 +2,14 @@
 
 #include <xxhash.h>
 
+#include "attacks/service_key.h"
 #include "packet/parser.h"
 
 namespace seawall::attacks {
 namespace {
 
 using filter::Reason;
+using Content = PacketSample::Content;
 
 constexpr uint64_t kMeanGapMax = 1 << 20;
 
@@ -16,6 +18,13 @@ bool is_trusted(Reason reason) {
   using enum Reason;
   return reason == kEstablished || reason == kActiveFlow || reason == kExpectedReply || reason == kAllowRule ||
          reason == kBypassMode || reason == kLocalBypass;
+}
+
+Content classify_content(const Packet& packet, const rules::RuleSet* rules) {
+  if (rules == nullptr || packet.protocol != kProtocolUdp) return Content::kOther;
+  const rules::CompiledService* service = find_service_key(*rules, packet).service;
+  const bool is_query = service != nullptr && service->profile->is_query(packet.get_payload(), packet.payload_length);
+  return is_query ? Content::kQuery : Content::kOther;
 }
 
 }  // namespace
@@ -79,10 +88,10 @@ void TrafficSampler::store_sample(ByteView datagram, filter::Verdict verdict, ui
                       .time = now,
                       .packet_count = packet_count,
                       .ip_length = static_cast<uint16_t>(packet.ip_length),
-                      .is_malformed = result != ParseResult::kOk,
+                      .content = result == ParseResult::kOk ? classify_content(packet, rules) : Content::kMalformed,
                       .reason = verdict.reason,
                       .is_observed = verdict.is_observed};
-  if (!sample.is_malformed) {
+  if (result == ParseResult::kOk) {
     sample.source_port = packet.source_port;
     sample.destination_port = packet.destination_port;
     sample.protocol = packet.protocol;

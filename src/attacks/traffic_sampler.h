@@ -15,6 +15,12 @@ namespace seawall::attacks {
 
 /// A packet that was stopped, or that passed on a budget, and the packets that it stands for.
 struct PacketSample {
+  enum class Content : uint8_t {
+    kOther,
+    kQuery,      ///< By the profile of its service, whatever its verdict.
+    kMalformed,  ///< The protocol and the ports are unknown.
+  };
+
   Address source;
   Address destination;
   Instant time;
@@ -26,7 +32,7 @@ struct PacketSample {
   uint8_t protocol = 0;
   uint8_t tcp_flags = 0;
   Fragment fragment = Fragment::kNone;
-  bool is_malformed = false;  ///< The protocol and the ports are unknown.
+  Content content = Content::kOther;
   filter::Reason reason{};
   bool is_observed = false;
 

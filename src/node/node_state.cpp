@@ -90,12 +90,17 @@ void NodeState::commit_memory() {
 
 void NodeState::on_changes(ByteView added, ByteView removed) {
   for (const uint8_t* position = added.data(); position != added.data() + added.size();) {
-    join_counter_.record_session(read_packed_entry(position).unpack({}).key);
+    const SessionEntry entry = read_packed_entry(position).unpack({});
+    join_counter_.all.record_session(entry.key);
+    if (entry.value.proof == ProofLevel::kStrong) join_counter_.strong.record_session(entry.key);
   }
   if (listener_ != nullptr) listener_->on_changes(added, removed);
 }
 
 void NodeState::on_upgrades(ByteView upgraded) {
+  for (const uint8_t* position = upgraded.data(); position != upgraded.data() + upgraded.size();) {
+    join_counter_.strong.record_session(read_packed_entry(position).unpack({}).key);
+  }
   if (listener_ != nullptr) listener_->on_upgrades(upgraded);
 }
 

@@ -30,7 +30,7 @@ class NodeState final : public WorkerContext, private SessionListener {
   /// Commits the memory of the table and the address index, which must precede their first use.
   void commit_memory();
   IndexBuilder& get_index_builder() { return index_builder_; }
-  attacks::JoinCounter& get_join_counter() { return join_counter_; }
+  attacks::JoinCounters& get_join_counter() { return join_counter_; }
   Wakeup& get_replication_wakeup() { return replication_wakeup_; }
   /// The packet plane needs the table, so its listener can only be attached after the table exists.
   void set_session_listener(SessionListener* listener) { listener_ = listener; }
@@ -45,7 +45,7 @@ class NodeState final : public WorkerContext, private SessionListener {
   NodeConfig node_;
   Secrets secrets_;
   SessionListener* listener_ = nullptr;
-  attacks::JoinCounter join_counter_;
+  attacks::JoinCounters join_counter_;
   std::unique_ptr<RetainedMemory> retained_memory_;
   AddressIndex address_index_;
   IndexBuilder index_builder_;

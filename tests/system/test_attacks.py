@@ -8,6 +8,7 @@ import contextlib
 import http.server
 import json
 import os
+import random
 import shutil
 import signal
 import ssl
@@ -87,8 +88,10 @@ def test_an_attack_on_one_customer_of_an_address_shows_everywhere(cluster: Local
     assert attack["peak_bits_per_second"] == pytest.approx(RATE * 800, rel=0.1)
     assert (attack["vectors"][0]["name"], attack["top_sources"][0]["name"]) == ("udp_flood", ATTACKER)
     assert sum(row["packets"] for row in attack["stop_reasons"]) == pytest.approx(attack["stopped_packets"], abs=10)
+    assert attack["joins"]["strong_sessions"] == 0
+    assert "0 new sessions with strong proof, 3 with weak" in cluster.run("attacks", attack["id"]).stdout
     assert attack["joins"]["new_sessions"] == 3 and attack["joins"]["refused_flows"] > RATE
-    assert ATTACKER in cluster.run("attacks").stdout and "3 new sessions" in cluster.run("attacks", attack["id"]).stdout
+    assert ATTACKER in cluster.run("attacks").stdout
     assert list_attacks(cluster, "--address", "198.51.100.0/28") and not list_attacks(cluster, "--address", "10.0.0.1")
 
     token = (cluster.directory / "secrets/admin.token").read_text().strip()
@@ -102,6 +105,40 @@ def test_an_attack_on_one_customer_of_an_address_shows_everywhere(cluster: Local
     browser.get(url)
     assert wait_until(lambda: read_table(browser, "attacks"))[0][:2] == [f"{SERVER} udp/27015 <b>victim", "active"]
     assert browser.execute_script("return document.documentElement.scrollWidth") <= PHONE_WIDTH
+
+
+def test_the_monitor_port_shows_no_blocked_address(cluster: LocalCluster) -> None:
+    cluster.run("rules", "block", ATTACKER, "--for", "1h")
+    with flood_in_background(cluster, lambda: build_udp(ATTACKER, draw_port(), SERVER, 27015, bytes(72))):
+        (attack,) = wait_until(lambda: list_attacks(cluster))
+    assert ATTACKER in attack["stop_reasons"][0]["name"]
+    for name in ("tracker-1", "filter-1"):
+        for path in ("/v1/status", "/metrics", "/v1/site"):
+            body = urllib.request.urlopen(cluster.get_monitor_url(name) + path).read().decode()
+            assert ATTACKER not in body, (name, path)
+        assert [listed["id"] for listed in json.loads(body)["attacks"]] == [attack["id"]]
+
+
+def test_the_page_shows_the_largest_attacks_and_says_when_they_are_not_measured(cluster: LocalCluster, browser) -> None:
+    def flood_servers(hosts: list[int]) -> bytes:
+        return build_udp(ATTACKER, 123, f"198.51.100.{random.choice(hosts)}", 27015, bytes(40))
+
+    def read_summary() -> str:
+        return browser.find_element("id", "attack-summary").text
+
+    browser.get(cluster.get_monitor_url("tracker-2"))
+    with flood_in_background(cluster, lambda: flood_servers([200])):
+        wait_until(lambda: read_summary() == "1 active.")
+        with flood_in_background(cluster, lambda: flood_servers(list(range(100, 110)))):
+            wait_until(lambda: read_summary().startswith("11 active"))
+            rows = read_table(browser, "attacks")
+            assert len(rows) == 10 and rows[0][0].startswith("198.51.100.200 ")
+            assert float(rows[0][2].replace(",", "")) > 3 * float(rows[1][2].replace(",", ""))
+            line_counts = "return [...document.querySelectorAll('.address')].map(e => e.getClientRects().length)"
+            assert browser.execute_script(line_counts) == [1] * 10
+        cluster.run("bypass", "on", "--all")
+        wait_until(lambda: read_summary() == "Not measured: every filter is in bypass.")
+        assert read_table(browser, "attacks")[0][1:4] == ["not measured", "–", "–"]
 
 
 def test_an_attack_and_its_webhook_outlast_the_collector_and_a_restart(cluster: LocalCluster) -> None:

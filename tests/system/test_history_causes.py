@@ -112,3 +112,13 @@ def test_timed_blocks_do_not_displace_the_sessions_of_a_small_history(
         (session,) = cluster.run_json("sessions", "history", "--client", f"{CLIENT}:1000")["sessions"]
     request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=False, reason="segments list every block"))
     assert session["start"] is not None
+
+
+def test_history_names_the_rules_that_keep_a_client_from_joining(cluster: LocalCluster, tmp_path: Path) -> None:
+    rules = "".join(
+        f'[[rule]]\nname = "{name}"\naction = "deny"\nsource = "{source}"\n'
+        for name, source in (("country", "192.0.2.0/24"), ("other-country", "203.0.113.0/24"))
+    )
+    cluster.run("rules", "push", write_rules(tmp_path, 2, rules))
+    causes = wait_until(lambda: get_causes(cluster, "deny"))
+    assert [cause["description"] for cause in causes] == ["the rule country drops every packet outside a session"]

@@ -114,6 +114,21 @@ def test_page_follows_nodes_and_drops_without_a_reload(cluster, browser):
     browser.save_screenshot(str(BUILD_DIRECTORY / "status-page.png"))
     cluster.stop()
     wait_until(lambda: "does not answer" in browser.find_element("id", "protection").text)
+    assert {row[2] for row in read_table(browser, "nodes")} == {"stale"}
+
+
+def test_totals_do_not_fall_when_a_filter_restarts(cluster, browser):
+    def read_received_total() -> int:
+        return int(wait_until(lambda: read_table(browser, "packets"))[0][2].replace(",", ""))
+
+    browser.get(cluster.get_monitor_url("tracker-1"))
+    sent_count = send_flood(cluster, FLOODS["syn"], packets_per_second=2000, seconds=0.5)
+    wait_until(lambda: read_received_total() == sent_count)
+    os.kill(old_pid := cluster.get_nodes()["filter-2"]["pid"], signal.SIGKILL)
+    wait_until(lambda: cluster.get_nodes()["filter-2"]["pid"] not in (None, old_pid))
+    cluster.wait_until_ready()
+    sent_count += send_flood(cluster, FLOODS["syn"], packets_per_second=2000, seconds=0.1)
+    wait_until(lambda: read_received_total() == sent_count)
 
 
 def test_hostile_names_stay_text(cluster, browser):

@@ -49,6 +49,14 @@ std::string format_list(const json& attacks) {
          "\nAn id starts with the date and time in UTC. `seawall attacks ID` shows details.\n";
 }
 
+std::string format_sessions(const json& joins) {
+  const double total_count = joins.at("new_sessions");
+  if (!joins.contains("strong_sessions")) return format_quantity(total_count) + " sessions of unrecorded proof";
+  const double strong_count = joins.at("strong_sessions");
+  return fmt::format("{} new sessions with strong proof, {} with weak proof (which a flood can forge)",
+                     format_quantity(strong_count), format_quantity(total_count - strong_count));
+}
+
 std::string format_details(const json& attack) {
   const auto get_text = [&](const char* key) { return attack.at(key).get<std::string>(); };
   const auto format_figure = [&](const char* path) { return format_quantity(attack.at(json::json_pointer(path))); };
@@ -61,8 +69,8 @@ std::string format_details(const json& attack) {
       {"Packets", fmt::format("{} stopped, {} forwarded ({} of them only because of observe mode)",
                               format_figure("/stopped_packets"), format_figure("/forwarded_packets"),
                               format_figure("/observed_packets"))},
-      {"Joins", fmt::format("{} new sessions; {} first packets passed ({} with priority), {} refused",
-                            format_figure("/joins/new_sessions"), format_figure("/joins/admitted_flows"),
+      {"Joins", fmt::format("{}; {} first packets passed ({} with priority), {} refused",
+                            format_sessions(attack.at("joins")), format_figure("/joins/admitted_flows"),
                             format_figure("/joins/priority_flows"), format_figure("/joins/refused_flows"))},
   });
   std::vector<TextRow> rows;

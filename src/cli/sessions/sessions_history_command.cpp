@@ -219,8 +219,7 @@ void print_text(const json& history, bool has_client) {
                     cause["server"], cause["kind"], cause["description"]});
   }
   if (has_client)
-    fmt::print("\n{}",
-               rows.size() > 1 ? format_text_table(rows) : "no block rule or rate cap applied to this client\n");
+    fmt::print("\n{}", rows.size() > 1 ? format_text_table(rows) : "no rule or rate cap applied to this client\n");
 
   rows = {{"TIME", "SITE EVENT", "SEEN BY", "DESCRIPTION"}};
   for (const json& event : history["events"]) {

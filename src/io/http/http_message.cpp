@@ -5,6 +5,7 @@
 
 #include "config/text_input.h"
 #include "io/http/http_message.h"
+#include "io/http/memory_budget.h"
 
 namespace seawall {
 
@@ -41,7 +42,8 @@ namespace {
 constexpr size_t kJsonSizeMax = size_t{64} << 20;
 /// Copying and printing a JSON value recurse, so unlimited nesting could overflow the stack.
 constexpr size_t kJsonDepthMax = 64;
-/// A parsed value takes up to 150 bytes, for as few as 3 bytes of text.
+/// A parsed value takes this much beside its text, which may be as short as 3 bytes.
+constexpr size_t kJsonValueBytesMax = 150;
 constexpr size_t kJsonValueCountMax = 2'000'000;
 
 /// Throws at the first syntax error or exceeded limit, and stores no value.
@@ -69,6 +71,8 @@ class JsonLimitChecker final : public nlohmann::json::json_sax_t {
     throw Error("the request body is not valid JSON: {:.300}", error.what());
   }
 
+  size_t get_value_count() const { return value_count_; }
+
  private:
   bool count_value() {
     if (++value_count_ <= kJsonValueCountMax) return true;
@@ -87,8 +91,11 @@ nlohmann::json HttpRequest::parse_json() const {
     throw HttpError(kHttpContentTooLarge,
                     fmt::format("the JSON body exceeds the limit of {} bytes; split the request", kJsonSizeMax));
   }
+  const size_t text_bytes = 4 * body.size();  // The parser keeps two growing copies of a token.
+  memory->reserve_bytes(text_bytes);
   JsonLimitChecker checker;
   nlohmann::json::sax_parse(body, &checker);
+  memory->reserve_bytes(text_bytes + kJsonValueBytesMax * checker.get_value_count());
   return nlohmann::json::parse(body);
 }
 

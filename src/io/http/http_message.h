@@ -38,11 +38,14 @@ class HttpError : public Error {
 /// Query parameters, without percent-encoding.
 using HttpQuery = std::map<std::string, std::string, std::less<>>;
 
+class MemoryReservation;
+
 struct HttpRequest {
   std::string method;
   std::string path;
   HttpQuery query;
   std::string body;
+  MemoryReservation* memory = nullptr;  ///< Set by the server, which releases it when the handler returns.
 
   std::optional<std::string> find_parameter(std::string_view name) const;
   /// Throws Error if the parameter is missing.
@@ -51,7 +54,8 @@ struct HttpRequest {
   uint64_t get_integer(std::string_view name, uint64_t default_value) const;
   /// Throws Error for a parameter outside `names`, so that a mistyped one cannot widen a query or a change.
   void refuse_unknown_parameters(const std::vector<std::string_view>& names) const;
-  /// Throws Error if the body is not JSON, or is over a limit of size, nesting or value count.
+  /// Throws Error if the body is not JSON, or is over a limit of size, nesting or value count. Reserves `memory`
+  /// for the result.
   nlohmann::json parse_json() const;
 };
 

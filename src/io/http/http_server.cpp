@@ -16,6 +16,7 @@
 #include "io/asio_endpoint.h"
 #include "io/http/http_connections.h"
 #include "io/http/http_target.h"
+#include "io/http/memory_budget.h"
 
 namespace seawall {
 namespace {
@@ -28,6 +29,8 @@ constexpr size_t kReadBufferSize = size_t{64} << 10;
 constexpr std::chrono::seconds kHeaderTimeout{5};
 constexpr std::chrono::seconds kTransferTimeout{120};
 constexpr std::chrono::seconds kLingerTimeout{1};
+constexpr size_t kWorkingMemoryBytes = size_t{384} << 20;
+constexpr std::chrono::seconds kWorkingMemoryTimeout{20};
 constexpr unsigned kHttpVersion = 11;
 
 /// Writes one reply to a connection, which is closed afterwards.
@@ -196,6 +199,7 @@ class HttpServer::Implementation {
   void stop() {
     context_.stop();
     accept_thread_ = {};
+    memory_budget_.stop();
     connections_.close_all();
   }
 
@@ -296,6 +300,8 @@ class HttpServer::Implementation {
       }
     }
     request.body = std::move(message.body());
+    MemoryReservation memory(memory_budget_);
+    request.memory = &memory;
     handler(request, response);
     response.finish();
   }
@@ -351,6 +357,7 @@ class HttpServer::Implementation {
   std::shared_ptr<LoadedAccess> access_;
   std::atomic<size_t> request_count_ = 0;
   std::atomic<size_t> held_body_bytes_ = 0;
+  MemoryBudget memory_budget_{kWorkingMemoryBytes, kWorkingMemoryTimeout};
   std::map<std::string, std::map<std::string, HttpHandler>> routes_;
   HttpConnectionSet connections_;  ///< Belongs to the accept thread while that runs.
   std::jthread accept_thread_;

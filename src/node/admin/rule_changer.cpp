@@ -3,6 +3,7 @@
 #include <ctime>
 
 #include "io/clock.h"
+#include "io/http/memory_budget.h"
 #include "node/admin/rule_history.h"
 #include "node/admin/rules_endpoints.h"
 #include "node/replica/rule_batch_editor.h"
@@ -44,7 +45,8 @@ std::function<bool()> make_disconnect_check(HttpResponse& response) {
 
 }  // namespace
 
-ChangeResult RuleChanger::submit_request(ChangeRequest request, bool may_be_repeated, HttpResponse& response) {
+ChangeResult RuleChanger::submit_request(ChangeRequest request, bool may_be_repeated, MemoryReservation& memory,
+                                         HttpResponse& response) {
   const replication::Status status = get_status();
   if (status.running_rule_version == 0) return push_first_rules(request, status, response);
   const Instant deadline = read_clock() + kHazardScanTimeout;
@@ -52,11 +54,13 @@ ChangeResult RuleChanger::submit_request(ChangeRequest request, bool may_be_repe
   // The primary's set may be newer, and need a check that this node's does not.
   for (bool is_check_outdated = false;; is_check_outdated = true) {
     if (!request.is_confirmed && (is_check_needed || is_check_outdated)) {
+      memory.reserve_bytes(estimate_rule_set_bytes(api_));
       request.session_check = check_sessions(request, deadline);
       // Only the primary knows whether it has accepted an earlier copy.
       if (!may_be_repeated) refuse_hazards(request.session_check);
     }
     request.known_version = load_rule_version(api_).id.version;
+    memory.release();
     ChangeResult result = send_to_primary(request, response);
     if (result.status == ChangeStatus::kCheckOutdated && read_clock() < deadline - kRecheckTimeMin) continue;
     require_change_success(result);

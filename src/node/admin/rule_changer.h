@@ -26,7 +26,9 @@ class RuleChanger {
 
   /// Returns once every ready filter runs the result. Throws HttpError unless the request succeeds. Abandons the
   /// request when the client of `response` disconnects. `may_be_repeated` states that the client chose the id.
-  rules::ChangeResult submit_request(rules::ChangeRequest request, bool may_be_repeated, HttpResponse& response);
+  /// Holds no `memory` while it waits for the primary.
+  rules::ChangeResult submit_request(rules::ChangeRequest request, bool may_be_repeated, MemoryReservation& memory,
+                                     HttpResponse& response);
 
   Preview preview_request(rules::ChangeRequest request);
   /// Scans the sessions, and adds their hazards to `preview`.

@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "io/http/http_server.h"
+#include "io/http/memory_budget.h"
 #include "node/admin/endpoints.h"
 #include "node/admin/rule_changer.h"
 #include "node/admin/rule_history.h"
@@ -27,6 +28,10 @@ using rules::Operation;
 
 /// Three times the text of 45,000 servers. The parser takes up to 50 times the size of its input.
 constexpr size_t kTomlBodyBytesMax = size_t{16} << 20;
+
+constexpr size_t kSmallBodyBytesMax = size_t{16} << 10;
+/// The memory per byte of an encoded rule set or of a request, for two decoded and two compiled sets.
+constexpr size_t kRuleExpansionFactor = 64;
 
 /// Changes that wait for a quorum leave room for the requests that diagnose and restore it.
 constexpr size_t kChangeCountMax = HttpServer::kRequestCountMax - 8;
@@ -168,6 +173,10 @@ void handle_change(AdminApi& api, RuleChanger& changer, const ChangeRoute& route
   if (is_dry_run) parameters.insert(parameters.end(), {"progress", "sessions"});
   request.refuse_unknown_parameters(parameters);
 
+  // A small edit or a block does not open the rule set unless its sessions need a check, so it waits for nothing.
+  if (is_dry_run || route.read_operation == read_rollback || request.body.size() > kSmallBodyBytesMax) {
+    request.memory->reserve_bytes(estimate_rule_set_bytes(api, request.body.size()));
+  }
   json reply = json::object();
   rules::ChangeRequest change{.id = read_request_id(request),
                               .author = rules::parse_free_text(request.find_parameter("author").value_or("api")),
@@ -180,7 +189,8 @@ void handle_change(AdminApi& api, RuleChanger& changer, const ChangeRoute& route
   }
 
   const bool is_server_edit = std::holds_alternative<rules::ServerEdit>(change.operation);
-  const rules::ChangeResult result = changer.submit_request(std::move(change), has_request_id(request), response);
+  const rules::ChangeResult result =
+      changer.submit_request(std::move(change), has_request_id(request), *request.memory, response);
   reply.update({{"version", result.version}, {"changed", result.status == rules::ChangeStatus::kApplied}});
   if (result.restored_version) reply["restored_version"] = *result.restored_version;
   if (is_server_edit) reply["server_count"] = result.server_count;
@@ -189,6 +199,11 @@ void handle_change(AdminApi& api, RuleChanger& changer, const ChangeRoute& route
 }
 
 }  // namespace
+
+size_t estimate_rule_set_bytes(AdminApi& api, size_t request_size) {
+  const std::optional<replication::RuleSet> active = api.get_active_rules();
+  return kRuleExpansionFactor * (request_size + (active ? active->content->size() : 0));
+}
 
 void add_rules_endpoints(AdminApi& api) {
   add_rules_query_endpoints(api);

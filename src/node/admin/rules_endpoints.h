@@ -20,6 +20,10 @@ void wait_for_current_rules(AdminApi& api, bool ignores_pending_set = false);
 /// Returns `version`, by default the one that this node runs. Throws HttpError if the node does not have it.
 replication::RuleSet load_rule_version(AdminApi& api, std::optional<uint64_t> version = std::nullopt);
 
+/// Returns the peak memory of decoding, editing and compiling the rule set that this node runs, with a change that was
+/// sent as `request_size` bytes.
+size_t estimate_rule_set_bytes(AdminApi& api, size_t request_size = 0);
+
 void add_rules_query_endpoints(AdminApi& api);
 
 }  // namespace seawall

@@ -164,7 +164,8 @@ void add_session_endpoints(AdminApi& api) {
     const SessionSelector selector = parse_selector(request);
     const size_t limit = parse_limit(request);
     ProgressReply reply(api, response);
-    reply.send_result([&] { return list_sessions(api, selector, limit, reply); });
+    reply.send_result(*request.memory, limit * kListedSessionBytesMax,
+                      [&] { return list_sessions(api, selector, limit, reply); });
   });
   api.add_route("GET", "/v1/sessions/export", std::bind_front(export_sessions, std::ref(api)));
   api.add_route("POST", "/v1/sessions/import", std::bind_front(import_sessions, std::ref(api)));

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "io/clock.h"
+#include "io/http/memory_budget.h"
 #include "rules/formats/session_file.h"
 #include "rules/lookup/rule_set.h"
 
@@ -94,9 +95,10 @@ void ProgressReply::report_progress(double fraction) {
   next_report_ = read_clock() + kProgressInterval;
 }
 
-void ProgressReply::send_result(const std::function<json()>& compute) {
+void ProgressReply::send_result(MemoryReservation& memory, size_t byte_count, const std::function<json()>& compute) {
   json result;
   try {
+    memory.reserve_bytes(byte_count, [this] { report_progress(0); });
     result = compute();
   } catch (const Error& error) {
     result = {{"error", error.what()}};

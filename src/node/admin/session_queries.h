@@ -15,6 +15,9 @@ SessionSelector parse_selector(const HttpRequest& request);
 /// Reads the parameter `limit`.
 size_t parse_limit(const HttpRequest& request);
 
+/// Bounds a listed session as a JSON value and as text.
+inline constexpr size_t kListedSessionBytesMax = 2048;
+
 /// Returns the idle timeouts of the active rule set, or zeros without one.
 std::array<int32_t, kTimeoutClassCount> get_timeout_ticks(const WorkerContext& context);
 
@@ -32,8 +35,9 @@ class ProgressReply {
 
   /// Sends a line if one is due. Throws an Error if the client has disconnected or the node is stopping.
   void report_progress(double fraction);
-  /// Sends what `compute` returns, or {"error": MESSAGE}.
-  void send_result(const std::function<nlohmann::json()>& compute);
+  /// Reserves `byte_count` of `memory`, and reports progress while it waits. Then sends what `compute` returns, or
+  /// {"error": MESSAGE}.
+  void send_result(MemoryReservation& memory, size_t byte_count, const std::function<nlohmann::json()>& compute);
 
  private:
   AdminApi& api_;

@@ -27,7 +27,7 @@ class SiteStatusCache {
     if (read_clock() >= expiry_) {
       const ClusterConfig cluster = get_current_cluster(api);
       nlohmann::json site = fetch_cluster_status(cluster, api.get_context().get_secrets());
-      site["attacks"] = list_public_attacks(cluster, api.get_context().get_secrets());
+      site.update(list_public_attacks(cluster, api.get_context().get_secrets()));
       site["protection"] = assess_protection(site.at("nodes"));
       for (nlohmann::json& status : site.at("nodes")) remove_block_counters(status);
       body_ = site.dump();

@@ -11,7 +11,8 @@ void add_traffic_endpoint(AdminApi& api, std::vector<const attacks::TrafficSampl
 /// Adds `GET /v1/attacks`, which any node answers by asking the voters.
 void add_attack_endpoints(AdminApi& api);
 
-/// Returns the newest attacks without their sources, for the monitor port, or null if no voter answers.
+/// Returns `attacks`, the ten largest active attacks or else the newest, and `active_attack_count`, for the monitor
+/// port. Both are null if no voter answers.
 nlohmann::json list_public_attacks(const ClusterConfig& cluster, const Secrets& secrets);
 
 }  // namespace seawall

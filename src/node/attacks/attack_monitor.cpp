@@ -51,7 +51,7 @@ void append_attack_gauges(std::vector<Event> events, std::vector<NamedValue>& va
 
 class AttackMonitor::Implementation {
  public:
-  Implementation(AdminApi& api, attacks::JoinCounter& joins)
+  Implementation(AdminApi& api, attacks::JoinCounters& joins)
       : api_(api),
         context_(api.get_context()),
         joins_(joins),
@@ -112,7 +112,13 @@ class AttackMonitor::Implementation {
 
   void add_routes() {
     api_.add_route("GET", "/v1/attacks/records", [this](const HttpRequest& request, HttpResponse& response) {
-      response.send_json(list_events(request));
+      const std::vector<Event> events = list_events(request);
+      response.begin_stream("application/json");
+      for (size_t index = 0; index < events.size(); ++index) {
+        response.write((index == 0 ? '[' : ',') +
+                       json(events[index]).dump(-1, ' ', false, json::error_handler_t::replace));
+      }
+      response.write(events.empty() ? "[]\n" : "]\n");
     });
     api_.add_route("GET", "/v1/attacks/changes", [this](const HttpRequest& request, HttpResponse& response) {
       const bool is_same_log = request.get_integer("log_id", 0) == log_id_;
@@ -187,10 +193,14 @@ class AttackMonitor::Implementation {
     attacks::Measurement measurement{read_wall_time(), std::chrono::duration<double>(elapsed).count()};
     const auto rules = context_.get_rules();
     if (rules == nullptr) return measurement;
-    attacks::Breakdown counts = joins_.take_counts(*rules);
+    attacks::Breakdown counts = joins_.all.take_counts(*rules);
+    attacks::Breakdown strong_counts = joins_.strong.take_counts(*rules);
     // While the node catches up, its table also gains old sessions.
     const bool is_ready = context_.get_health(now) == Health::kReady;
-    if (std::exchange(was_ready_, is_ready) && is_ready) measurement.session_counts = std::move(counts);
+    if (std::exchange(was_ready_, is_ready) && is_ready) {
+      measurement.session_counts = std::move(counts);
+      measurement.strong_session_counts = std::move(strong_counts);
+    }
     return measurement;
   }
 
@@ -208,7 +218,7 @@ class AttackMonitor::Implementation {
 
   AdminApi& api_;
   const WorkerContext& context_;
-  attacks::JoinCounter& joins_;
+  attacks::JoinCounters& joins_;
   attacks::EventLog log_;
   const uint64_t log_id_ = uint64_t{std::random_device()()} + 1;  ///< Change numbers are valid for one process only.
   std::once_flag load_flag_;
@@ -229,7 +239,7 @@ class AttackMonitor::Implementation {
   std::jthread collector_thread_;
 };
 
-AttackMonitor::AttackMonitor(AdminApi& api, attacks::JoinCounter& joins)
+AttackMonitor::AttackMonitor(AdminApi& api, attacks::JoinCounters& joins)
     : implementation_(std::make_unique<Implementation>(api, joins)) {}
 AttackMonitor::~AttackMonitor() = default;
 

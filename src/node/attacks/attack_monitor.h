@@ -18,7 +18,7 @@ namespace seawall {
 class AttackMonitor {
  public:
   /// Adds the routes under /v1/attacks.
-  AttackMonitor(AdminApi& api, attacks::JoinCounter& joins);
+  AttackMonitor(AdminApi& api, attacks::JoinCounters& joins);
   ~AttackMonitor();
 
   void start();

@@ -85,7 +85,9 @@ std::vector<OverridePeriod> find_override_periods(std::span<const storage::SiteE
 
 Rule parse_block(const std::string& description) {
   const json block = json::parse(description);
-  Rule rule{.name = block.at("name"), .expiry_time = rules::parse_utc_time(block.at("until").get<std::string>())};
+  Rule rule{.name = block.at("name"),
+            .action = rules::Action::kBlock,
+            .expiry_time = rules::parse_utc_time(block.at("until").get<std::string>())};
   const auto get_texts = [&](const char* key) { return block.at(key).get<std::vector<std::string>>(); };
   for (const std::string& text : get_texts("source")) rule.match.source.prefixes.push_back(parse_prefix(text));
   for (const std::string& text : get_texts("destination"))
@@ -117,11 +119,20 @@ bool can_match(const Spec& spec, const rules::Match& match, const SessionSelecto
          can_match(spec, match.destination, flows.server) && can_match(spec, match.source, flows.remote);
 }
 
-std::string describe_block(const Rule& rule) {
+/// Returns the kind of cause, or null for a rule that drops nothing.
+const char* find_cause_kind(const Rule& rule) {
+  if (rule.action == rules::Action::kBlock) return kBlock;
+  if (rule.action == rules::Action::kDeny) return "deny";
+  return rule.rate_limit ? "rate_limit" : nullptr;
+}
+
+std::string describe_drops(const Rule& rule) {
   std::string text = fmt::format("the rule {} drops {}", rule.name,
                                  rules::keep_tuple_conditions(rule.match) == rule.match
                                      ? "every packet"
                                      : "the packets that meet its other conditions");
+  if (rule.action != rules::Action::kBlock) text += " outside a session";
+  if (rule.rate_limit) text += ", above its rate";
   if (rule.expiry_time) text += "; it was set to end at " + rules::format_utc_time(*rule.expiry_time);
   return text;
 }
@@ -185,7 +196,7 @@ class CauseFinder {
       const Rule rule = parse_block(description);
       const WallTime expiry_time{std::chrono::seconds(rule.expiry_time.value_or(0))};
       // This tracker missed the end if it was down then.
-      add_block_rule({}, rule, start, end == WallTime::max() && expiry_time < now ? expiry_time : end);
+      add_dropping_rule({}, rule, start, end == WallTime::max() && expiry_time < now ? expiry_time : end);
     }
     const auto list = std::ranges::find(query_.events, kOverridesListed, &storage::SiteEvent::kind);
     if (list == query_.events.end()) return;
@@ -199,7 +210,7 @@ class CauseFinder {
   void add_rule_set(const rules::RuleSet& rule_set, WallTime start, WallTime end) {
     const Spec& spec = rule_set.get_spec();
     for (const Rule& rule : spec.rules) {
-      if (rule.action == rules::Action::kBlock && !is_recorded_block(rule)) add_block_rule(spec, rule, start, end);
+      if (find_cause_kind(rule) != nullptr && !is_recorded_block(rule)) add_dropping_rule(spec, rule, start, end);
     }
     for (const storage::SessionRecord& record : records_) {
       const SessionKey& key = record.entry.key;
@@ -242,8 +253,7 @@ class CauseFinder {
           causes.back()["clients"].push_back(json::array({format_enum(session->transport, rules::kTransportNames),
                                                           to_string(Endpoint{session->remote, session->remote_port})}));
         }
-        if (key[0] == kBlock && flows_.empty() && !source_blocks_.contains(key))
-          causes.back()["assumes_no_session"] = true;
+        if (flows_.empty() && !source_rules_.contains(key)) causes.back()["assumes_no_session"] = true;
       }
     }
     std::ranges::stable_sort(causes, {}, [](const json& cause) { return cause["start"].get<int64_t>(); });
@@ -298,13 +308,13 @@ class CauseFinder {
   }
 
   /// A rule that names the client counts even if it kept the client from ever having a session.
-  void add_block_rule(const Spec& spec, const Rule& rule, WallTime start, WallTime end) {
+  void add_dropping_rule(const Spec& spec, const Rule& rule, WallTime start, WallTime end) {
     const auto is_matched = [&](const SessionSelector& flows) { return can_match(spec, rule.match, flows); };
     if (is_matched(query_.selector) &&
         (flows_.empty() || !rule.match.source.matches_all() || std::ranges::any_of(flows_, is_matched))) {
-      const CauseKey key{"block", describe_destination(rule.match.destination), describe_block(rule)};
+      const CauseKey key{find_cause_kind(rule), describe_destination(rule.match.destination), describe_drops(rule)};
       add_cause(key, start, end);
-      if (!rule.match.source.matches_all()) source_blocks_.insert(key);
+      if (!rule.match.source.matches_all()) source_rules_.insert(key);
     }
   }
 
@@ -322,8 +332,8 @@ class CauseFinder {
   WallTime first_list_time_ = WallTime::max();
   /// The starts and ends, also outside the query's period, each with the keys in `records_` that had the cause then.
   std::map<CauseKey, std::map<std::pair<WallTime, WallTime>, std::vector<const SessionKey*>>> periods_;
-  /// The blocks whose source names the client.
-  std::set<CauseKey> source_blocks_;
+  /// The rules whose source names the client.
+  std::set<CauseKey> source_rules_;
 };
 
 }  // namespace

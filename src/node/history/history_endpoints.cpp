@@ -1,6 +1,7 @@
 // Answers history queries from one tracker's records.
 #include <nlohmann/json.hpp>
 
+#include "node/admin/rules_endpoints.h"
 #include "node/admin/session_queries.h"
 #include "node/history/history_causes.h"
 #include "node/history/history_recorder.h"
@@ -133,6 +134,14 @@ json query_history(AdminApi& api, HistoryRecorder& recorder, const HistoryReques
           {"warnings", problems}};
 }
 
+size_t estimate_query_bytes(AdminApi& api, const HistoryRequest& request) {
+  constexpr size_t kRecordBytesMax = size_t{64} << 20;        // For HistoryQuery::kRecordCountMax.
+  constexpr size_t kOpenSessionBytesMax = size_t{224} << 20;  // For HistoryQuery::kOpenSessionCountMax.
+  const EndpointSelector& client = request.selector.remote;
+  return kRecordBytesMax + (client.first_address == client.last_address ? 0 : kOpenSessionBytesMax) +
+         request.limit * kListedSessionBytesMax + (request.has_client ? estimate_rule_set_bytes(api) : 0);
+}
+
 WallTime parse_time(const HttpRequest& request, std::string_view name, WallTime fallback) {
   const uint64_t milliseconds = request.get_integer(name, fallback.time_since_epoch().count());
   return WallTime(WallTime::duration(std::min<uint64_t>(milliseconds, kWallTimeMax.time_since_epoch().count())));
@@ -152,7 +161,8 @@ void add_history_endpoint(AdminApi& api, HistoryRecorder& recorder) {
         request.get_integer("all_events", 0) != 0,
         request.method == "POST" ? std::optional(parse_tuples(request.parse_json())) : std::nullopt};
     ProgressReply reply(api, response);
-    reply.send_result([&] { return query_history(api, recorder, parsed, reply); });
+    reply.send_result(*request.memory, estimate_query_bytes(api, parsed),
+                      [&] { return query_history(api, recorder, parsed, reply); });
   };
   for (const char* method : {"GET", "POST"}) api.add_route(method, "/v1/sessions/history", send_history);
 }

@@ -14,7 +14,8 @@ function createElement(tag, text, className = "") {
 const formatCount = (value) => value == null ? null : Math.round(value).toLocaleString("en-US");
 const sumValues = (items, getValue) => items.reduce((sum, item) => sum + (getValue(item) ?? 0), 0);
 
-/** `columns` are [title, getText, getClass]; a string in place of getClass also applies to the heading. */
+/** `columns` are [title, getText, getClass]; a string in place of getClass also applies to the heading.
+ * getText may return an array of texts and elements. */
 function renderTable(id, columns, items) {
   const createRow = (cells) => {
     const row = document.createElement("tr");
@@ -23,7 +24,9 @@ function renderTable(id, columns, items) {
   };
   const getClass = (style, item) => typeof style === "function" ? (item ? style(item) : "") : style;
   const createCell = ([title, getText, style], item) => {
-    const cell = createElement("td", getText(item), getClass(style, item));
+    const content = getText(item);
+    const cell = createElement("td", Array.isArray(content) ? "" : content, getClass(style, item));
+    if (Array.isArray(content)) cell.append(...content);
     cell.dataset.title = title;
     return cell;
   };
@@ -41,21 +44,34 @@ function computeRate(node, getCounter) {
   return ((getCounter(node.counters) ?? 0) - (getCounter(node.previous.counters) ?? 0)) / seconds;
 }
 
-/** Returns the rate and the total of a counter over all `filters`. The rate is null until one has a second status. */
+/** The last status of each filter process that this page has seen, so that no total falls when a filter ends. */
+const filterProcesses = new Map();
+
+/** Returns the rate of a counter over `filters`, which is null until one has a second status, and its total. */
 function sumCounter(label, filters, getCounter) {
   const rates = filters.map((node) => computeRate(node, getCounter));
   return {
     label,
     rate: rates.every((rate) => rate === null) ? null : sumValues(rates, (rate) => rate),
-    total: sumValues(filters, (node) => getCounter(node.counters)),
+    total: sumValues([...filterProcesses.values()], (node) => getCounter(node.counters)),
   };
+}
+
+function recordFilterProcesses(filters) {
+  for (const filter of filters) {
+    const last = filterProcesses.get(filter.name);
+    if (last && (last.pid !== filter.pid || last.uptime_seconds > filter.uptime_seconds)) {
+      filterProcesses.set(Symbol(), last);
+    }
+    filterProcesses.set(filter.name, filter);
+  }
 }
 
 function renderCounters(id, title, rows) {
   renderTable(id, [
     [title, (row) => row.label, "text"],
     ["Packets/s", (row) => formatCount(row.rate), "number"],
-    ["Since start", (row) => formatCount(row.total), "number"],
+    ["Total", (row) => formatCount(row.total), "number"],
   ], rows);
 }
 
@@ -121,25 +137,47 @@ function renderNodes(nodes) {
   ], nodes);
 }
 
-function renderAttacks(attacks) {
+function summarizeAttacks(attacks, activeCount, filters) {
+  if (!attacks) return "Not measured: no voting tracker answers.";
+  if (filters.every((node) => node.is_bypassed)) {
+    return `Not measured: ${filters.length > 0 ? "every filter is in bypass" : "no filter answers"}.`;
+  }
+  return activeCount > attacks.length ? `${activeCount} active; these are the largest.` : `${activeCount} active.`;
+}
+
+function renderAttacks(attacks, activeCount, filters) {
+  const summary = summarizeAttacks(attacks, activeCount, filters);
+  const isMeasured = !summary.startsWith("Not measured");
   const formatLarge = (value) => value.toLocaleString("en-US", {maximumSignificantDigits: 3});
+  const formatShare = (part, whole) => whole > 0 ? `${(100 * part / whole).toFixed(1)}%` : null;
+  const ifCurrent = (getText) => (attack) => attack.is_active && isMeasured ? getText(attack) : null;
+  const formatJoins = ({new_sessions: total, strong_sessions: strong}) =>
+      strong === undefined ? formatCount(total) : `${formatCount(strong)} strong, ${formatCount(total - strong)} weak`;
   renderTable("attacks", [
-    ["Target", (attack) => `${attack.target} ${attack.server_name}`, "text"],
-    ["State", (attack) => attack.is_active ? "active" : "ended", (attack) => attack.is_active ? "active" : ""],
+    ["Target", (attack) => [createElement("span", attack.target, "address"), ` ${attack.server_name}`], "text"],
+    ["State", (attack) => attack.is_active ? (isMeasured ? "active" : "not measured") : "ended",
+     (attack) => attack.is_active ? "active" : ""],
+    ["Packets/s", ifCurrent((attack) => formatLarge(attack.packets_per_second)), "number"],
+    ["Stopped now", ifCurrent((attack) => formatShare(attack.stopped_per_second, attack.packets_per_second)), "number"],
     ["Start", (attack) => new Date(attack.start).toLocaleString()],
     ["Duration", (attack) => `${formatCount(attack.duration_seconds)} s`, "number"],
     ["Vectors", (attack) => attack.vectors.map(({name}) => name).join(", ")],
     ["Peak packets/s", (attack) => formatLarge(attack.peak_packets_per_second), "number"],
     ["Peak Mbit/s", (attack) => formatLarge(attack.peak_bits_per_second / 1e6), "number"],
-    ["Stopped", (attack) => `${(100 * attack.stopped_packets / attack.packets).toFixed(1)}%`, "number"],
-    ["New sessions", (attack) => formatCount(attack.joins.new_sessions), "number"],
-  ], attacks);
+    ["Stopped in total", (attack) => formatShare(attack.stopped_packets, attack.packets), "number"],
+    ["New sessions", (attack) => formatJoins(attack.joins)],
+  ], attacks ?? []);
+  const line = document.getElementById("attack-summary");
+  line.textContent = summary;
+  if (!isMeasured) line.parentElement.hidden = false;
+  document.getElementById("attacks").hidden = !attacks?.length;
 }
 
 function renderDrops(filters) {
   const drops = [sumCounter("challenged", filters, (counters) => counters.packets_challenged)];
   for (const [counter, suffix] of [["dropped", ""], ["would_drop", " (observe mode: forwarded)"]]) {
-    for (const reason of new Set(filters.flatMap((node) => Object.keys(node.counters[counter] ?? {})))) {
+    const reasons = [...filterProcesses.values()].flatMap((node) => Object.keys(node.counters[counter] ?? {}));
+    for (const reason of new Set(reasons)) {
       drops.push(sumCounter(reason + suffix, filters, (counters) => counters[counter]?.[reason]));
     }
   }
@@ -152,12 +190,14 @@ async function refreshPage(previousNodes) {
   try {
     const response = await fetch("v1/site", {cache: "no-store", signal: AbortSignal.timeout(5000)});
     if (!response.ok) throw new Error(`HTTP status ${response.status}`);
-    const {nodes, protection, attacks} = await response.json();
+    const {nodes, protection, attacks, active_attack_count: activeAttackCount} = await response.json();
     const current = nodes.map((node) => ({...node, previous: previousNodes.find(({name}) => name === node.name)}));
     const filters = current.filter((node) => node.role === "filter" && node.counters);
+    recordFilterProcesses(filters);
+    document.body.querySelectorAll(".stale").forEach((element) => element.classList.remove("stale"));
     renderProtection(protection);
     renderTotals(current, filters);
-    renderAttacks(attacks ?? []);
+    renderAttacks(attacks, activeAttackCount, filters);
     renderNodes(current);
     renderDrops(filters);
     connection.textContent = `Updated ${new Date().toLocaleTimeString()}`;
@@ -166,6 +206,8 @@ async function refreshPage(previousNodes) {
     const summary = `Unknown whether players are protected: this node does not answer (${error.message}). ` +
         "The figures are old; open another node's page.";
     renderProtection({level: "unknown", summary, problems: []});
+    renderNodes(previousNodes.map((node) => ({...node, state: "stale"})));
+    document.body.querySelectorAll("section, #totals").forEach((element) => element.classList.add("stale"));
   }
   setTimeout(refreshPage, REFRESH_INTERVAL_MS, previousNodes);
 }
