@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "rules/model/reflector_ports.h"
 #include "tracker/payload_hash.h"
 
 namespace seawall::tracker {
@@ -25,14 +26,15 @@ constexpr uint32_t kEarlyReportAge = FlowTime::to_units(100ms) >> kTimerShift;
 constexpr uint32_t kEarlyReportFlag = 1U << 27U;
 constexpr uint32_t kFinalReportFlag = 1U << 28U;
 
-constexpr uint16_t kWellKnownPortMax = 1023;
-
 /// Counts the multiples of 2^shift that passed, so that many short intervals lose nothing to rounding.
 uint32_t count_elapsed_units(FlowTime previous, FlowTime now, unsigned shift) {
   return ((now - previous) + previous.value % (1U << shift)) >> shift;
 }
 
 bool is_after(uint32_t sequence_number, uint32_t other) { return static_cast<int32_t>(sequence_number - other) > 0; }
+
+/// Returns whether `port` is that of a service such as DNS or NTP. A NAT assigns ports from 1024 up.
+bool is_look_up_port(uint16_t port) { return port < 1024 && rules::is_reflector_port(port); }
 
 bool is_server_token(uint64_t slot) { return (slot & 1U) != 0; }
 
@@ -159,7 +161,7 @@ void FlowEvidence::add_udp_packet(const FlowSummary& summary, bool is_late) {
     const bool is_distinct = are_payloads_distinct(payload_hash, payload_hash_);
     if (!is_distinct && (timer_ < kTimerSecond || is_late)) return;
     has_distinct_payloads_ = has_distinct_payloads_ || is_distinct;
-    if (summary.key.remote_port > kWellKnownPortMax || has_ignored_remote_packet_) {
+    if (!is_look_up_port(summary.key.remote_port) || has_ignored_remote_packet_) {
       has_second_remote_packet_ = true;
       return;
     }

@@ -66,8 +66,8 @@ class FlowEvidence {
   Proof find_strong_proof(Transport transport) const;
   bool is_confirmed() const { return is_confirmed_; }
   bool has_both_directions() const { return has_server_packet_ && has_remote_packet_; }
-  /// A server packet, and two remote packets that differ or are 1 s apart. A well-known remote port needs three: the
-  /// server is then the client, and a look-up is complete after two replies.
+  /// A server packet, and two remote packets that differ or are 1 s apart. A service such as DNS must send three,
+  /// because the server's look-up is complete after two replies.
   bool has_exchange() const { return has_server_packet_ && has_second_remote_packet_; }
   /// The flow has run both ways for 10 s.
   bool is_mature() const;

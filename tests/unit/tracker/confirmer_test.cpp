@@ -104,7 +104,7 @@ TEST(Confirmer, LookupsThatReuseAPortGetNoSession) {
   EXPECT_TRUE(tracker.confirmations.empty());
 }
 
-TEST(Confirmer, GivesAFlowWithAWellKnownPortASessionAtItsThirdRemotePacket) {
+TEST(Confirmer, GivesAFlowWithADnsServerASessionAtItsThirdRemotePacket) {
   TestTracker tracker;
   const SessionKey key{kRemote, kServer, 53, 26900, Transport::kUdp};
   for (const char* payload : {"01", "02", "02", "03"}) {  // One is a duplicate.
@@ -307,10 +307,10 @@ TEST(Confirmer, GivesAnAddressFourLiveCompanions) {
     tracker.now += 60s;
     return strong_count;
   };
-  EXPECT_EQ(count_companions(5100), 4);
-  EXPECT_EQ(count_companions(5200), 0);
+  EXPECT_EQ(count_companions(100), 4);
+  EXPECT_EQ(count_companions(200), 0);
   tracker.table.set_clock({{101}, {Tick{100}}});
-  tracker.mirror_exchange({kRemote, kServer, 5300, kServerPort});
+  tracker.mirror_exchange({kRemote, kServer, 300, kServerPort});
   EXPECT_EQ(tracker.confirmations.back().proof, Proof::kCompanion);
 }
 
