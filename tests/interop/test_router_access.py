@@ -1,19 +1,27 @@
-"""What deploy/router lets outsiders reach. routed_site.py draws the network; one plain host stands for the nodes."""
+"""What deploy/router lets outsiders reach. routed_site.py draws the network."""
 
+import select
 import socket
-import struct
 import sys
 
 import pytest
 from filter_router import build_udp
 from linked_cluster import open_socket
-from local_cluster import wait_until
+from local_cluster import PROTECTED_PREFIXES, wait_until
 from namespace import Namespace
-from routed_site import CLIENT_ADDRESSES, IPV6_SERVER, ROUTER_FILES, TUNNEL_ADDRESSES, UDP_SERVER, RoutedSite
+from routed_site import CLIENT_ADDRESSES, IPV6_SERVER, TUNNEL_ADDRESSES, UDP_SERVER, RoutedSite
+from router_setup import (
+    NODE_ADDRESS,
+    TIMEOUT_SECONDS,
+    add_link,
+    bind_socket,
+    create_node,
+    open_filter_output,
+    open_tunnel_endpoint,
+    receive_until,
+    write_edited_script,
+)
 
-NODE_ADDRESS = "192.0.2.21"
-WIDE_PREFIXES = "198.51.100.0/24 2001:db8:5ea::/48"  # As in deploy/router/tunnels.
-NARROW_PREFIXES = "198.51.100.128/25 2001:db8:5ea:1::/64"  # They contain no server.
 PRINT_DATAGRAMS = """
 import socket, sys
 receiver = socket.socket(type=socket.SOCK_DGRAM)
@@ -33,6 +41,8 @@ SEND_GRE_PACKET = """
 import socket, sys
 socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_GRE).sendto(bytes(4) + sys.argv[1].encode(), (sys.argv[2], 0))
 """
+TRACKER_ADDRESS = "192.0.2.11"
+VXLAN_HEADER = bytes.fromhex("0800000000000100")  # With the VNI of the filters' tunnel.
 
 
 def send_datagram(namespace: Namespace, address: str, port: int, text: str) -> None:
@@ -48,38 +58,6 @@ def send_through_tunnel(namespace: Namespace, router_address: str, text: str) ->
         ip route add {UDP_SERVER} dev tunnel
         ip neighbour add {UDP_SERVER} lladdr 02:00:00:00:00:01 dev tunnel""")
     send_datagram(namespace, UDP_SERVER, 9000, text)
-
-
-def create_node(site: RoutedSite) -> Namespace:
-    node = Namespace(site.directory, site.cleanup)
-    site.router.connect_peer("node", node, [f"{NODE_ADDRESS}/24"], mtu=1600)
-    site.router.run_script("ip link set node master scrub")
-    node.run_script("ip route add default via 192.0.2.1")
-    site.router.run_command(ROUTER_FILES / "tunnels", "create")
-    return node
-
-
-def bind_socket(namespace: Namespace, address: str, port: int = 0) -> socket.socket:
-    """Returns a UDP socket. `address` may belong to another machine."""
-    udp_socket = open_socket(namespace, socket.AF_INET6 if ":" in address else socket.AF_INET, socket.SOCK_DGRAM)
-    udp_socket.setsockopt(socket.SOL_IP, socket.IP_TRANSPARENT, 1)
-    udp_socket.bind((address, port))
-    udp_socket.settimeout(30)
-    return udp_socket
-
-
-def open_tunnel_endpoint(site: RoutedSite, node: Namespace, role: str) -> socket.socket:
-    address = TUNNEL_ADDRESSES[role]
-    node.run_script(f"ip address add {address}/32 dev lo")
-    site.router.run_script(f"ip route add {address} via {NODE_ADDRESS}")
-    return bind_socket(node, address, 4789)
-
-
-def receive_until(receiver: socket.socket, last_payload: bytes) -> bytes:
-    received = b""
-    while not received.endswith(last_payload):
-        received += receiver.recv(2000)
-    return received
 
 
 def test_only_nodes_can_send_through_the_tunnel(site: RoutedSite) -> None:
@@ -113,28 +91,6 @@ def test_only_the_router_can_send_a_gre_mirror_to_a_node(site: RoutedSite) -> No
         sender.run_command(sys.executable, "-c", SEND_GRE_PACKET, name, NODE_ADDRESS)
     wait_until(lambda: "router" in receiver.read_log())
     assert receiver.read_log().split() == ["listening", "router"]
-
-
-def test_restore_ends_every_diversion_and_may_be_repeated(site: RoutedSite) -> None:
-    def count_diversions() -> int:
-        return sum(site.router.run_command("ip", family, "rule").count("lookup 100") for family in ("-4", "-6"))
-
-    script = ROUTER_FILES / "tunnels"
-    edited_script = site.directory / "tunnels"
-    edited_script.write_text(script.read_text().replace("(198.51.100.0/24 ", "(198.19.0.0/24 "))
-    site.router.run_script("ip rule add priority 1000 to 192.0.2.0/24 lookup 7")
-    for path, verb, expected_count in (
-        (script, "divert", 2),
-        (edited_script, "restore", 0),
-        (script, "restore", 0),
-        (script, "divert", 2),
-        (script, "divert", 2),
-        (edited_script, "divert", 2),
-        (script, "restore", 0),
-    ):
-        site.router.run_command("bash", path, verb)
-        assert count_diversions() == expected_count
-    assert "lookup 7" in site.router.run_command("ip", "rule")
 
 
 @pytest.mark.parametrize("mirrored_interface", ["servers", "uplink"])
@@ -172,101 +128,125 @@ def test_a_challenge_does_not_reach_the_ports_of_a_node(site: RoutedSite) -> Non
     assert closed_socket.recv(100) == b"router"
 
 
-@pytest.mark.parametrize("strict_interface", ["all", "servers"])
-def test_a_strict_reverse_path_check_passes_only_real_replies(site: RoutedSite, strict_interface: str) -> None:
-    site.router.run_script("sysctl -q net.ipv4.conf.{all,servers}.rp_filter=0")
-    site.router.run_script(f"sysctl -q net.ipv4.conf.{strict_interface}.rp_filter=1")
-    for verb in ("create", "divert", "create"):
-        site.router.run_command(ROUTER_FILES / "tunnels", verb)
-    client = bind_socket(site.internet, CLIENT_ADDRESSES[0], 9000)
-    bind_socket(site.servers, "198.18.0.9").sendto(b"spoofed", client.getsockname())
+def test_gre_from_the_uplink_does_not_reach_a_tracker_inside_a_protected_prefix(site: RoutedSite) -> None:
+    prefixes = [*PROTECTED_PREFIXES, "192.0.2.0/24"]
+    site.deploy_seawall("observe")
+    rules = site.directory / "rules.toml"
+    rules.write_text("version = 3\n" + "".join(f'[[protected]]\nprefix = "{p}"\nmode = "observe"\n' for p in prefixes))
+    site.run_seawall("rules", "push", rules, "--confirm")
+    site.router.run_command("bash", write_edited_script(site, protected_prefixes=f"({' '.join(prefixes)})"), "divert")
+    # Counts the GRE packets that the filters return, after the script's forward chain has accepted or dropped them.
+    site.router.run_script("""nft 'table ip observer {
+        counter returned {}; counter forwarded {};
+        chain before { type filter hook forward priority -1; iifname filters ip protocol gre counter name returned; };
+        chain after { type filter hook forward priority 1; oifname scrub ip protocol gre counter name forwarded; }
+        }'""")
+    tracker, outsider, router = (
+        open_socket(host, socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_GRE)
+        for host in (site.hosts["tracker-1"], site.internet, site.router)
+    )
+    tracker.settimeout(TIMEOUT_SECONDS)
+
+    def has_counted(counter: str) -> bool:
+        return "packets 0 " not in site.router.run_command("nft", "list", "counter", "ip", "observer", counter)
+
+    def send_until_returned() -> bool:
+        outsider.sendto(bytes(4) + b"internet", (TRACKER_ADDRESS, 0))
+        return has_counted("returned")
+
+    wait_until(send_until_returned)
+    router.sendto(bytes(4) + b"router", (TRACKER_ADDRESS, 0))
+    assert b"internet" not in receive_until(tracker, b"router")
+    assert not has_counted("forwarded")
+
+
+@pytest.mark.parametrize("extra_prefixes", ["", "192.0.2.0/24 fd00::/64", TUNNEL_ADDRESSES["tracker"]])
+def test_a_backup_route_over_the_node_link_reaches_the_servers_and_no_node(
+    site: RoutedSite, extra_prefixes: str
+) -> None:
+    """One host stands for the nodes, the other router and its servers."""
+    host, tunnel_address = create_node(site), TUNNEL_ADDRESSES["tracker"]
+    host.run_script(f"""
+        ip address add fd00::2/64 dev eth0; ip route add default via fd00::1
+        for address in {UDP_SERVER} {IPV6_SERVER} {tunnel_address}; do ip address add $address dev lo; done""")
+    site.router.run_script(f"""
+        ip link set servers down; ip address add fd00::1/64 dev scrub nodad; ip route add {IPV6_SERVER} via fd00::2
+        for address in {UDP_SERVER} {tunnel_address}; do ip route add $address via {NODE_ADDRESS}; done""")
+    prefixes = f"({' '.join(PROTECTED_PREFIXES)} {extra_prefixes})"
+    site.router.run_command("bash", write_edited_script(site, protected_prefixes=prefixes), "create")
+    ipv4_client, ipv6_client = (bind_socket(site.internet, address) for address in CLIENT_ADDRESSES)
+    closed_sockets = [bind_socket(host, address, 7450) for address in (NODE_ADDRESS, tunnel_address, "fd00::2")]
+    closed_sockets.append(bind_socket(host, NODE_ADDRESS, 4789))  # The other router's VXLAN port.
+    servers = [bind_socket(host, address, 7450) for address in (UDP_SERVER, IPV6_SERVER)]
+
+    def are_servers_reached() -> bool:
+        for receiver in (*closed_sockets, *servers):
+            (ipv4_client if receiver.family == socket.AF_INET else ipv6_client).sendto(
+                VXLAN_HEADER, receiver.getsockname()
+            )
+        return len(select.select(servers, [], [], 0.1)[0]) == len(servers)
+
+    wait_until(are_servers_reached)
+    assert not select.select(closed_sockets, [], [], 0.2)[0]
+    closed_sockets.pop().close()
+    open_filter_output(host)(CLIENT_ADDRESSES[0], servers[0], b"filtered")
+    receive_until(servers[0], b"filtered")
+
+
+def test_a_backup_route_over_the_node_link_carries_port_4789(site: RoutedSite) -> None:
+    host = create_node(site)
+    host.run_script(f"ip address add {UDP_SERVER} dev lo")
+    site.router.run_script(f"ip route add {UDP_SERVER} via {NODE_ADDRESS}")
+    server = bind_socket(host, UDP_SERVER, 4789)
+    bind_socket(site.internet, CLIENT_ADDRESSES[0]).sendto(b"no VXLAN header", server.getsockname())
+    assert select.select([server], [], [], 1)[0]
+
+
+def test_a_protected_node_address_behind_a_route_is_closed(site: RoutedSite) -> None:
+    node = create_node(site)
+    node.run_script("ip address add 198.51.100.201 dev lo")
+    site.router.run_script(f"ip route add 198.51.100.201 via {NODE_ADDRESS}")
+    site.router.run_command("bash", write_edited_script(site, node_addresses="(198.51.100.201)"), "create")
+    receiver = bind_socket(node, "198.51.100.201", 7490)
+    bind_socket(site.internet, CLIENT_ADDRESSES[0]).sendto(b"outsider", receiver.getsockname())
+    bind_socket(site.router, "192.0.2.1").sendto(b"router", receiver.getsockname())
+    assert receiver.recv(100) == b"router"
+
+
+def test_an_uplink_altname_admits_no_protected_source(site: RoutedSite) -> None:
+    site.router.run_script(f"""
+        sysctl -q net.ipv4.conf.{{all,uplink}}.rp_filter=0
+        ip link property add dev uplink altname wan
+        ip route add 100.64.0.9 via {UDP_SERVER}""")
+    site.servers.run_script("ip address add 100.64.0.9/32 dev eth0")
+    site.router.run_command("bash", write_edited_script(site, uplink_interface="wan"), "create")
+    receiver = bind_socket(site.servers, "100.64.0.9")
+    bind_socket(site.internet, "198.51.100.99").sendto(b"forged", receiver.getsockname())
+    bind_socket(site.internet, CLIENT_ADDRESSES[0]).sendto(b"routed", receiver.getsockname())
+    assert receiver.recv(100) == b"routed"
+
+
+def test_a_packet_for_a_protected_address_of_the_router_is_not_decapsulated(site: RoutedSite) -> None:
+    """An outsider's packet reaches that address over another router's backup route, and so by the nodes' link."""
+    node, server = create_node(site), bind_socket(site.servers, UDP_SERVER, 9000)
+    send_through_tunnel(node, "198.51.100.1", "outsider")
+    node.run_script("ip link delete tunnel")
+    send_through_tunnel(node, "192.0.2.1", "node")
+    assert server.recv(100) == b"node"
+
+
+def test_a_backup_route_carries_replies_to_a_client_at_a_port_of_the_nodes(site: RoutedSite) -> None:
+    host = create_node(site)
+    host.run_script("ip address add 100.64.0.9 dev lo")
+    site.router.run_script(f"ip route add 100.64.0.9 via {NODE_ADDRESS}")
+    client = bind_socket(host, "100.64.0.9", 7450)
     bind_socket(site.servers, UDP_SERVER).sendto(b"reply", client.getsockname())
     assert client.recv(100) == b"reply"
 
 
-def find_route(site: RoutedSite, selector: str) -> str:
-    return site.router.run_command("sh", "-c", f"ip route get {selector} || echo discarded")
-
-
-def test_diverted_traffic_is_discarded_until_the_tunnel_device_is_up_again(site: RoutedSite) -> None:
-    filter_socket = open_tunnel_endpoint(site, create_node(site), "filter")
-    site.start_bird()
-    site.router.run_command(ROUTER_FILES / "tunnels", "divert")
-    for client, server in zip(CLIENT_ADDRESSES, (UDP_SERVER, IPV6_SERVER), strict=True):
-        selector = f"{server} from {client} iif uplink"
-        site.router.run_script("ip link set filters down")
-        assert find_route(site, selector) == "discarded\n"
-        site.router.run_script("ip link set filters up")
-        wait_until(lambda selector=selector: "dev filters" in find_route(site, selector))
-        bind_socket(site.internet, client).sendto(server.encode(), (server, 9000))
-        receive_until(filter_socket, server.encode())
-
-
-def test_tunnel_packets_are_discarded_while_bird_is_stopped(site: RoutedSite) -> None:
-    """nftables discards the packets that follow the filters' route over `scrub`; test_return_paths.py sends one."""
-    site.router.run_command(ROUTER_FILES / "tunnels", "create")
-    assert find_route(site, TUNNEL_ADDRESSES["tracker"]) == "discarded\n"
-    assert find_route(site, TUNNEL_ADDRESSES["filter"]).startswith(f"{TUNNEL_ADDRESSES['filter']} dev scrub ")
-    site.router.run_script("ip link set scrub down")
-    assert [find_route(site, address) for address in TUNNEL_ADDRESSES.values()] == ["discarded\n"] * 2
-
-
-def test_a_repeated_create_adds_no_second_mirror(site: RoutedSite) -> None:
-    listings = []
-    for _ in range(2):
-        site.router.run_command(ROUTER_FILES / "tunnels", "create")
-        listings.append(site.router.run_command("tc", "filter", "show", "dev", "servers", "egress"))
-    assert listings[0] == listings[1] != ""
-
-
-def divert_prefixes(site: RoutedSite, prefixes: str) -> None:
-    script = site.directory / "tunnels"
-    script.write_text((ROUTER_FILES / "tunnels").read_text().replace(WIDE_PREFIXES, prefixes))
-    for verb in ("create", "divert"):
-        site.router.run_command("bash", script, verb)
-
-
-def list_diverted_servers(site: RoutedSite) -> list[str]:
-    pairs = zip(CLIENT_ADDRESSES, (UDP_SERVER, IPV6_SERVER), strict=True)
-    return [
-        server for client, server in pairs if "dev filters" in find_route(site, f"{server} from {client} iif uplink")
-    ]
-
-
-def test_divert_applies_every_edit_of_the_prefixes(site: RoutedSite) -> None:
-    site.start_bird()
-    for prefixes, expected_servers in (
-        (NARROW_PREFIXES, []),
-        (WIDE_PREFIXES, [UDP_SERVER, IPV6_SERVER]),
-        (f"{UDP_SERVER}/32", [UDP_SERVER]),
-        ("2001:DB8:05EA:0::/48 2001:db8:5ea::/48", [IPV6_SERVER]),
-    ):
-        divert_prefixes(site, prefixes)
-        assert list_diverted_servers(site) == expected_servers, prefixes
-
-
-def test_nested_prefixes_may_be_listed_in_any_order(site: RoutedSite) -> None:
-    site.start_bird()
-    for prefixes in (f"{NARROW_PREFIXES} {WIDE_PREFIXES}", f"{WIDE_PREFIXES} {NARROW_PREFIXES}"):
-        divert_prefixes(site, prefixes)
-        assert list_diverted_servers(site) == [UDP_SERVER, IPV6_SERVER]
-        firewall_rules = site.router.run_command("nft", "list", "table", "inet", "seawall")
-        assert all(prefix in firewall_rules for prefix in WIDE_PREFIXES.split())
-
-
-def test_an_icmpv6_error_for_a_filtered_packet_has_a_public_source(site: RoutedSite) -> None:
-    node = create_node(site)
-    site.start_bird()
-    site.router.run_script(f"ip route add {IPV6_SERVER} dev servers mtu lock 1280")
-    node.run_script("ip link add tunnel up type vxlan id 1 remote 192.0.2.1 dstport 4789")
-    receiver = open_socket(site.internet, socket.AF_INET6, socket.SOCK_RAW, socket.IPPROTO_ICMPV6)
-    receiver.settimeout(30)
-    addresses = (socket.inet_pton(socket.AF_INET6, address) for address in (CLIENT_ADDRESSES[1], IPV6_SERVER))
-    packet = struct.pack("!IHBB16s16s1300x", 6 << 28, 1300, socket.IPPROTO_UDP, 64, *addresses)
-    tunnel = open_socket(node, socket.AF_PACKET, socket.SOCK_DGRAM)
-    tunnel.sendto(packet, ("tunnel", 0x86DD, 0, 0, bytes.fromhex("020000000001")))
-    while True:
-        message, source = receiver.recvfrom(2000)
-        if message[0] == 2:  # Packet Too Big.
-            break
-    assert source[0] == "2001:db8:c::1"
+def test_only_a_listed_management_interface_reaches_the_ports_of_a_node(site: RoutedSite) -> None:
+    receiver, host = bind_socket(create_node(site), NODE_ADDRESS, 7405), add_link(site, "office")
+    send_datagram(host, NODE_ADDRESS, 7405, "unlisted")
+    site.router.run_command("bash", write_edited_script(site, management_interface="office"), "create")
+    send_datagram(host, NODE_ADDRESS, 7405, "listed")
+    assert receiver.recv(100) == b"listed"

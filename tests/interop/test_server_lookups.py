@@ -5,7 +5,7 @@ import socket
 from linked_cluster import open_socket
 from local_cluster import wait_until
 from routed_site import CLIENT_ADDRESSES, TCP_SERVER, UDP_SERVER, RoutedSite
-from test_router_access import bind_socket
+from router_setup import bind_socket
 
 LOOKUP_COUNT = 20
 CONNECTION_COUNT = 20
