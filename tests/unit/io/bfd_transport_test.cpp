@@ -177,9 +177,11 @@ TEST(BfdTransport, StallOfItsThreadDoesNotCountTowardTheDetectionTime) {
     return true;
   };
   const BfdReceiver router(make_address(2));
-  const BfdTransport node(
-      {{make_address(1), {make_address(2)}, stall_once, [&](size_t /*index*/, bool value) { is_up = value; }}},
-      kShortTiming);
+  const BfdTransport node({{.local_address = make_address(1),
+                            .peer_addresses = {make_address(2)},
+                            .is_healthy = stall_once,
+                            .on_session_change = [&](size_t /*index*/, bool value) { is_up = value; }}},
+                          kShortTiming);
   const auto first_packet = wait_for_datagram(router).value_or(BfdReceiver::Datagram{}).packet;
   BfdSender(router, make_address(1))
       .send_packet({.state = bfd::State::kInit,
