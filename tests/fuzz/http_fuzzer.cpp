@@ -6,7 +6,6 @@
 #include "base/error.h"
 #include "io/asio_endpoint.h"
 #include "io/http/http_server.h"
-#include "io/http/http_stream.h"
 #include "tests/fuzz/fuzz_target.h"
 
 namespace seawall::fuzz {
@@ -34,8 +33,10 @@ class EchoServer {
   /// Sends `request`, ends the input, and returns all bytes of the reply.
   std::string exchange_bytes(ByteView request) {
     // libFuzzer's timer signal would interrupt a blocking connect or read.
+    asio::ip::tcp::socket socket(context_);
+    socket.async_connect(to_tcp_endpoint(server_.get_address()), [](const auto& /*error*/) {});
     context_.restart();
-    auto socket = connect_socket(context_, std::array{to_tcp_endpoint(server_.get_address())}, std::chrono::minutes{1});
+    context_.run();
     asio::write(socket, asio::buffer(request.data(), request.size()));
     socket.shutdown(asio::socket_base::shutdown_send);
     std::string reply;
@@ -75,13 +76,14 @@ bool test_input(ByteView input) {
   const auto has_status = [header](unsigned status) {
     return header.find(fmt::format("HTTP/1.1 {} ", status)) != std::string_view::npos;
   };
-  const nlohmann::json body = nlohmann::json::parse(reply.substr(body_offset));
+  const bool is_head_reply = to_string_view(input).starts_with("HEAD ") && reply.ends_with("\r\n\r\n");
+  const nlohmann::json body = is_head_reply ? nlohmann::json() : nlohmann::json::parse(reply.substr(body_offset));
   if (has_status(200)) {
     SEAWALL_ASSERT(to_string_view(input).find(kToken) != std::string_view::npos);
     return true;
   }
   SEAWALL_ASSERT(std::ranges::any_of(std::array{400U, 401U, 404U, 405U, 413U}, has_status));
-  SEAWALL_ASSERT(body.at("error").is_string());
+  SEAWALL_ASSERT(is_head_reply || body.at("error").is_string());
   return false;
 }
 
