@@ -1,5 +1,6 @@
 #include "config/csv_reader.h"
 
+#include <absl/strings/ascii.h>
 #include <csv.h>
 
 #include <algorithm>
@@ -27,6 +28,32 @@ struct RowCollector {
 };
 
 }  // namespace
+
+std::string normalize_heading(std::string_view heading) {
+  std::string text(heading);
+  std::erase_if(text, [](char byte) { return !absl::ascii_isalnum(byte); });
+  return absl::AsciiStrToLower(text);
+}
+
+std::optional<CsvHeaderPosition> find_csv_header(std::string_view text,
+                                                 const std::function<bool(const std::string&)>& is_key_heading) {
+  constexpr size_t kTitleLineCountMax = 50;
+  const auto is_key = [&](std::string_view cell) { return is_key_heading(normalize_heading(cell)); };
+  std::optional<CsvHeaderPosition> single_cell_header;
+  size_t title_count = 0;
+  for (size_t offset = 0, line_number = 1; offset < text.size() && title_count < kTitleLineCountMax; ++line_number) {
+    const std::string_view line = text.substr(offset, text.find('\n', offset) - offset);
+    for (const char delimiter : {',', ';', '\t', '|'}) {
+      const auto cells = split_words(line, {&delimiter, 1});
+      if (std::ranges::none_of(cells, is_key)) continue;
+      if (cells.size() > 1) return {{offset, line_number, delimiter}};
+      if (!single_cell_header) single_cell_header = {offset, line_number, delimiter};
+    }
+    if (!line.empty() && !line.starts_with('#')) ++title_count;
+    offset += line.size() + 1;
+  }
+  return single_cell_header;
+}
 
 std::vector<CsvRow> parse_csv(std::string_view text, char delimiter, std::string_view source_name,
                               size_t first_line_number, CsvComments comments) {

@@ -60,6 +60,23 @@ void replace_link_header(const LinkLayout& layout, Bytes& frame) {
   store_big_endian_16(&frame[kEthernetHeaderSize - 2], ether_type);
 }
 
+/// A host with segmentation offloads captures merged segments whose IP length is 0. The wire carries them with a
+/// length, so this fills it in. A merged segment exceeds the smallest MTU; a shorter packet stays malformed.
+void restore_offloaded_length(Bytes& frame) {
+  constexpr size_t kMtuMin = 1280;
+  constexpr size_t kIpv6FixedHeaderSize = 40;
+  size_t offset = kEthernetHeaderSize;
+  const auto get_ether_type = [&] { return load_big_endian_16(&frame[offset - 2]); };
+  while (frame.size() > offset + kMtuMin && (get_ether_type() == 0x8100 || get_ether_type() == 0x88a8)) offset += 4;
+  if (frame.size() <= offset + kMtuMin) return;
+  const bool is_ipv4 = get_ether_type() == kEtherTypeIpv4;
+  uint8_t* length = &frame[offset + (is_ipv4 ? 2 : 4)];
+  if ((!is_ipv4 && get_ether_type() != kEtherTypeIpv6) || load_big_endian_16(length) != 0) return;
+  const size_t ip_size = std::min<size_t>(frame.size() - offset, UINT16_MAX);
+  store_big_endian_16(length, ip_size - (is_ipv4 ? 0 : kIpv6FixedHeaderSize));
+  frame.resize(offset + ip_size);
+}
+
 void pad_to_word(Bytes& bytes) { bytes.resize((bytes.size() + 3) / 4 * 4); }
 
 }  // namespace
@@ -82,6 +99,7 @@ void read_capture(const std::filesystem::path& path, const std::function<void(Du
     frame.assign(data, data + header->caplen);
     frame.resize(std::max(header->caplen, std::min(header->len, kFrameSizeMax)));
     if (!is_ethernet) replace_link_header(layout, frame);
+    restore_offloaded_length(frame);
     visit(
         std::chrono::seconds(static_cast<uint32_t>(header->ts.tv_sec)) + std::chrono::microseconds(header->ts.tv_usec),
         frame);

@@ -5,6 +5,8 @@
 #include <thread>
 
 #include "io/clock.h"
+#include "io/http/json_stream.h"
+#include "io/http/memory_budget.h"
 #include "node/admin/rule_history.h"
 #include "node/admin/rules_endpoints.h"
 #include "node/replica/rule_batch_editor.h"
@@ -49,6 +51,7 @@ void send_rules(AdminApi& api, const HttpRequest& request, HttpResponse& respons
   if (is_binary) {
     response.send(200, "application/octet-stream", to_string_view(*rule_set.content));
   } else {
+    request.memory->reserve_bytes(estimate_rule_set_bytes(api));
     response.send(200, "application/toml", rules::format_rules(open_rule_editor(rule_set).get_spec()));
   }
 }
@@ -83,25 +86,28 @@ void send_servers(AdminApi& api, const HttpRequest& request, HttpResponse& respo
   const auto active = get_compiled_rules(api);
   const rules::Spec& spec = active->get_spec();
   const std::optional<std::string> identifier = request.find_parameter("server");
-  json servers = json::array();
-  for (const rules::Server& server : identifier ? rules::find_identified_servers(spec, *identifier) : spec.servers) {
-    const rules::Mode mode = rules::find_mode(spec, server.address).value_or(rules::Mode::kEnforce);
-    servers.emplace_back(rules::format_server_json(server))["mode"] = format_enum(mode, rules::kModeNames);
-  }
+  const std::span<const rules::Server> servers =
+      identifier ? rules::find_identified_servers(spec, *identifier) : std::span(spec.servers);
   if (identifier && servers.empty()) {
     throw HttpError(kHttpNotFound, "no listed server has the address or name " + quote_value(*identifier));
   }
-  response.send_json({{"version", spec.version}, {"servers", std::move(servers)}});
+  send_json_list(response, {{"version", spec.version}}, "servers", servers.size(), [&](size_t index) {
+    json server = rules::format_server_json(servers[index]);
+    server["mode"] =
+        format_enum(rules::find_mode(spec, servers[index].address).value_or(rules::Mode::kEnforce), rules::kModeNames);
+    return server;
+  });
 }
 
 void send_blocks(AdminApi& api, const HttpRequest& request, HttpResponse& response) {
   request.refuse_unknown_parameters({});
   const auto active = get_compiled_rules(api);
-  json blocks = json::array();
+  std::vector<const rules::Rule*> blocks;
   for (const rules::Rule& rule : active->get_rules()) {
-    if (rules::is_timed_block(rule)) blocks.push_back(rules::format_block_json(rule));
+    if (rules::is_timed_block(rule)) blocks.push_back(&rule);
   }
-  response.send_json({{"version", active->get_version()}, {"blocks", std::move(blocks)}});
+  send_json_list(response, {{"version", active->get_version()}}, "blocks", blocks.size(),
+                 [&](size_t index) { return rules::format_block_json(*blocks[index]); });
 }
 
 }  // namespace

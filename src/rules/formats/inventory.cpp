@@ -17,7 +17,6 @@
 namespace seawall::rules {
 namespace {
 
-constexpr size_t kHeaderLineNumberMax = 50;
 constexpr size_t kListedErrorCountMax = 1000;
 constexpr std::string_view kListSeparators = " \t\n,;|";
 
@@ -46,28 +45,18 @@ constexpr auto kHeadings = std::to_array<EnumName<Column>>({
     {"limit", Column::kLimits},
 });
 
-std::optional<Column> find_column(std::string heading) {
-  std::erase_if(heading, [](char byte) { return !absl::ascii_isalnum(byte); });
-  const auto* entry = std::ranges::find(kHeadings, absl::AsciiStrToLower(heading), &EnumName<Column>::name);
+std::optional<Column> find_column(std::string_view heading) {
+  const auto* entry = std::ranges::find(kHeadings, normalize_heading(heading), &EnumName<Column>::name);
   return entry == kHeadings.end() ? std::nullopt : std::optional(entry->value);
 }
 
-/// Returns the rows from the header on, or none. The header is the first line that one of the usual delimiters splits
-/// into at least `cell_count_min` cells of which one names the address; a title may precede it.
-std::vector<CsvRow> read_rows(std::string_view text, std::string_view source_name, size_t cell_count_min) {
-  for (size_t line_number = 1; line_number <= kHeaderLineNumberMax && !text.empty(); ++line_number) {
-    const std::string_view line = text.substr(0, std::min(text.find('\n'), text.size() - 1) + 1);
-    for (const char delimiter : {',', ';', '\t', '|'}) {
-      const auto cells = split_words(line, {&delimiter, 1});
-      const auto names_address = [](std::string_view cell) {
-        return find_column(std::string(cell)) == Column::kAddress;
-      };
-      if (cells.size() >= cell_count_min && std::ranges::any_of(cells, names_address))
-        return parse_csv(text, delimiter, source_name, line_number, CsvComments::kWithoutDelimiter);
-    }
-    text.remove_prefix(line.size());
-  }
-  return {};
+/// Returns the rows from the header on, or none.
+std::vector<CsvRow> read_rows(std::string_view text, std::string_view source_name) {
+  const auto header =
+      find_csv_header(text, [](const std::string& cell) { return find_column(cell) == Column::kAddress; });
+  if (!header) return {};
+  return parse_csv(text.substr(header->offset), header->delimiter, source_name, header->line_number,
+                   CsvComments::kWithoutDelimiter);
 }
 
 /// Finds the cells of a row by the header.
@@ -216,7 +205,9 @@ std::vector<Service> read_services(const Layout& layout, const CsvRow& row, std:
     services.push_back(parse_service_with_defaults(word, defaults));
   }
   auto protocols = split_words(layout.get_cell(row, Column::kProtocol), " ,;|/+");
-  auto ports = split_ports(layout.get_cell(row, Column::kPorts));
+  std::string_view port_cell = layout.get_cell(row, Column::kPorts);
+  if (!layout.has_column(Column::kProtocol) && address_ports.empty()) std::swap(port_cell, address_ports);
+  auto ports = split_ports(port_cell);
   // A hosting panel allocates a port for both protocols. A row's services already say which of them it uses.
   if (protocols.empty() && ports.empty() && services.empty() && !address_ports.empty()) protocols = {"tcp", "udp"};
   if (!protocols.empty()) std::ranges::move(split_ports(address_ports), std::back_inserter(ports));
@@ -339,8 +330,7 @@ Layout read_layout(const CsvRow& header, std::string_view source_name, std::vect
 
 Inventory parse_inventory(std::string_view text, std::string_view source_name, const Spec& spec) {
   const std::string normalized = normalize_text(text, source_name);
-  std::vector<CsvRow> rows = read_rows(normalized, source_name, 2);
-  if (rows.empty()) rows = read_rows(normalized, source_name, 1);
+  const std::vector<CsvRow> rows = read_rows(normalized, source_name);
   if (rows.empty())
     throw Error(R"({}:1: no header row was found; start with one such as "address,name,services")", source_name);
   Inventory inventory;

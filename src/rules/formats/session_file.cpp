@@ -1,7 +1,5 @@
 #include "rules/formats/session_file.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -34,17 +32,6 @@ std::string read_lines(std::istream& input, std::string& remainder, std::string_
   return text;
 }
 
-/// Returns the delimiter that follows the header's first column.
-char find_delimiter(std::string_view text) {
-  for (const std::string_view line : split_words(text.substr(0, 65536), "\n")) {
-    const size_t index = line.find_first_of(",;\t");
-    if (index != std::string_view::npos && line.substr(0, index).find('#') == std::string_view::npos) {
-      return line[index];
-    }
-  }
-  return ',';
-}
-
 void check_version(std::string_view comment) {
   if (comment.starts_with(kVersionPrefix) && comment.substr(kVersionPrefix.size()) != kVersion) {
     throw Error("{} is not format {}; import it with the release that exported it", quote_value(comment), kVersion);
@@ -58,17 +45,33 @@ using Layout = std::array<size_t, kColumns.size()>;
 Layout parse_header(const CsvRow& row) {
   std::vector<std::string> names;
   names.reserve(row.cells.size());
-  for (const std::string& cell : row.cells)
-    names.push_back(absl::StrReplaceAll(absl::AsciiStrToLower(cell), {{" ", "_"}}));
+  for (const std::string& cell : row.cells) names.push_back(normalize_heading(cell));
   Layout layout{};
   for (size_t column = 0; column < kColumns.size(); ++column) {
-    if (std::ranges::count(names, kColumns[column]) != 1) {
+    const std::string name = normalize_heading(kColumns[column]);
+    if (std::ranges::count(names, name) != 1) {
       throw Error(R"(the header {} needs exactly one column "{}"; write "{}")",
                   quote_value(fmt::to_string(fmt::join(row.cells, ","))), kColumns[column], fmt::join(kColumns, ","));
     }
-    layout[column] = static_cast<size_t>(std::ranges::find(names, kColumns[column]) - names.begin());
+    layout[column] = static_cast<size_t>(std::ranges::find(names, name) - names.begin());
   }
   return layout;
+}
+
+/// Returns the rows of the start of a file, without the titles before its header, and sets `delimiter`.
+std::vector<CsvRow> read_first_rows(std::string_view text, std::string_view source_name, char& delimiter) {
+  const CsvHeaderPosition header = find_csv_header(text, [](const std::string& heading) {
+                                     return heading == "clientport" || heading == "serverport";
+                                   }).value_or(CsvHeaderPosition{});
+  delimiter = header.delimiter;
+  std::vector<CsvRow> rows = parse_csv(text.substr(0, header.offset), delimiter, source_name);
+  // A line with a session's number of cells is no title, and must not be skipped silently.
+  std::erase_if(rows, [](const CsvRow& row) {
+    return !row.cells[0].starts_with('#') && row.cells.size() < kColumns.size() + std::ranges::count(row.cells, "");
+  });
+  std::ranges::move(parse_csv(text.substr(header.offset), delimiter, source_name, header.line_number),
+                    std::back_inserter(rows));
+  return rows;
 }
 
 SessionEntry parse_row(const CsvRow& row, const Layout& layout) {
@@ -110,8 +113,8 @@ void parse_session_file(std::istream& input, std::string_view source_name,
   bool is_end_missing = false;
   while (!input.eof()) {
     const std::string text = normalize_text(read_lines(input, remainder, source_name), source_name);
-    if (!layout) delimiter = find_delimiter(text);
-    for (const CsvRow& row : parse_csv(text, delimiter, source_name, line_number)) {
+    for (const CsvRow& row : line_number == 1 ? read_first_rows(text, source_name, delimiter)
+                                              : parse_csv(text, delimiter, source_name, line_number)) {
       std::optional<SessionEntry> entry;
       try {
         if (row.cells[0].starts_with('#')) {

@@ -52,6 +52,11 @@ TEST(Inventory, ReadsShortPortsWithoutSpaces) {
   }
 }
 
+TEST(Inventory, APortWithoutAProtocolColumnIsForTcpAndUdp) {
+  EXPECT_EQ(parse_inventory("id,ip,ip_alias,port,name\n1,192.0.2.1,NULL,25565,b\n", "a.csv", make_spec()).servers,
+            make_spec(R"({address = "192.0.2.1", name = "b", services = ["tcp/25565", "udp/25565"]})").servers);
+}
+
 TEST(Inventory, ReadsWhatHostingPanelsExport) {
   const Spec expected = make_spec(R"(
     {address = "192.0.2.1", name = "a", services = ["udp/27015:source"], limits = "large"},
@@ -101,7 +106,7 @@ TEST(Inventory, RefusesMistakesWithTheirLine) {
       {"title\nip,services\n\n192.0.3.1,tcp/22", "a.csv:4:", "outside every protected prefix"},
       {"ip,services\n192.0.2.1,tcp/22,tcp/23", "a.csv:2:", "beyond the header"},
       {"ip,services\n192.0.2.1,", "a.csv:2:", "no open port"},
-      {"ip,port\n192.0.2.1,22", "a.csv:2:", "fill in both"},
+      {"ip,port,protocol\n192.0.2.1,22", "a.csv:2:", "fill in both"},
       {"ip,protocol,port\n192.0.2.1,udp,\"27,015\"", "a.csv:2:", "ambiguous"},
       {"ip;protocol;port\n192.0.2.1;udp;27,015-27,020", "a.csv:2:", "ambiguous"},
       {"ip;protocol;port\n192.0.2.1;udp;80, 27 115 - 27 120", "a.csv:2:", "ambiguous"},

@@ -33,8 +33,9 @@ TEST(SessionFile, ReadsTheSameHoweverItWasSaved) {
   const std::string text = format_file();
   for (const std::string& variant :
        {text, "\xEF\xBB\xBF" + text, absl::AsciiStrToUpper(text), text.substr(0, text.size() - 1),
-        text.substr(text.find('\n') + 1), absl::StrReplaceAll(text, {{"\n", "\r\n\r\n"}}),
-        absl::StrReplaceAll(text, {{",", " ; "}, {"\n", ";;\n"}}), absl::StrReplaceAll(text, {{",", "\t"}}),
+        text.substr(text.find('\n') + 1), "sep=,\nSessions of May; by protocol,,,,,,\n\n" + text,
+        absl::StrReplaceAll(text, {{"\n", "\r\n\r\n"}}), absl::StrReplaceAll(text, {{",", " ; "}, {"\n", ";;\n"}}),
+        absl::StrReplaceAll(text, {{",", "\t"}}),
         absl::StrReplaceAll(text, {{"udp", "\"udp\""}, {"\n", "\n# a, \"comment\n"}})}) {
     EXPECT_EQ(parse_text(variant), kEntries) << variant;
   }
@@ -57,6 +58,8 @@ TEST(SessionFile, NamesTheLineAndTheValueOfAnError) {
     EXPECT_THAT([&] { parse_text(text); }, testing::ThrowsMessage<Error>(testing::ContainsRegex(expected)));
   }
   EXPECT_THROW(parse_text(""), Error);
+  EXPECT_THAT([&] { parse_text("udp,192.0.2.9,1,198.51.100.7,2,weak,long\n" + format_file()); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr(":1: the header")));
 }
 
 TEST(SessionFile, CountsLinesAcrossChunks) {
