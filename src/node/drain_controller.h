@@ -4,8 +4,8 @@
 
 #include "io/bfd/bfd_transport.h"
 #include "node/drain_override.h"
+#include "node/replacement_check.h"
 #include "node/replica/replica_host.h"
-#include "node/spare_check.h"
 #include "node/workers/packet_plane.h"
 
 namespace seawall {
@@ -14,18 +14,8 @@ namespace seawall {
 /// at a time.
 class DrainController {
  public:
-  using SpareCheck = std::function<bool(SpareCheckStage)>;
-
-  /// A router confirms the BFD state before it has changed its routes, so the traffic must also have ended for this
-  /// long.
-  static constexpr std::chrono::milliseconds kQuietInterval{250};
-  /// A sender that ignores BFD, such as a static mirror or a router whose routing daemon has died, never stops.
-  static constexpr std::chrono::seconds kRouterTimeout{5};
-  /// Replaces kQuietInterval at a filter that lacks a router's BFD session, because only silence shows that it has
-  /// moved.
-  static constexpr std::chrono::seconds kUnconfirmedQuietInterval{5};
-  static constexpr std::string_view kUnmovedRouterMessage =
-      "packets of sessions still arrive after the withdrawal, so a router has not moved; check its BFD and its routes";
+  /// Decides a stop while no primary answers, and returns the reason for a refusal.
+  using ReplacementCheck = std::function<std::optional<std::string>(StopStage)>;
 
   DrainController(const WorkerContext& context, ReplicaHost& host, WorkerPool& workers, PacketPlane& plane,
                   BfdTransport& bfd, std::function<replication::Routing()> read_routing)
@@ -39,7 +29,7 @@ class DrainController {
 
   /// Signals `down` and keeps forwarding until the routers have moved. Unless `drain_override` is kAll, it is refused,
   /// and changes nothing, if the cluster cannot spare the node or a router keeps sending sessions through it.
-  replication::RequestResult drain_node(DrainOverride drain_override);
+  replication::RequestResult drain_node(DrainOverride drain_override, DrainPurpose purpose);
   /// Makes a drained node report its last refreshes and leave the membership, so that its removal holds no expiry.
   void prepare_removal();
   /// Returns a drained node to service. Throws an Error if it is stopping.
@@ -50,8 +40,8 @@ class DrainController {
 
   /// Drains the node and, if that succeeds, stops the workers and leaves the membership. An earlier drain does
   /// not permit the stop if the quorum has since come to need the node, or sessions arrive again.
-  /// If no primary answers, `is_spare` decides instead.
-  replication::RequestResult stop_node(const SpareCheck& is_spare);
+  /// If no primary answers, `check_replacements` decides instead.
+  replication::RequestResult stop_node(const ReplacementCheck& check_replacements);
   /// The same, but never refused and with short timeouts, because the other nodes may be stopping too.
   void stop_with_cluster();
 
@@ -59,22 +49,59 @@ class DrainController {
   replication::RouterSet get_retired_routers() const { return retired_routers_; }
 
  private:
+  enum class Phase : uint8_t {
+    kServing,
+    /// The node signals `down`, and the routers have not moved yet. Between calls, only a refused stop is in it.
+    kWithdrawing,
+    kDrained,
+    /// Drained, but signalling `degraded`; see Replica::update_standby.
+    kStandby,
+    kStopped,
+  };
+
+  struct State {
+    Phase phase = Phase::kServing;
+    DrainOverride drain_override = DrainOverride::kNone;
+    Instant withdrawal_time;
+    /// A router had no BFD session at `withdrawal_time`, so it cannot confirm the withdrawal.
+    bool has_unconfirmed_router = false;
+    /// The count of session packets when the routers had moved.
+    uint64_t drained_packet_count = 0;
+
+    [[nodiscard]] bool is_drained() const { return phase == Phase::kDrained || phase == Phase::kStandby; }
+    [[nodiscard]] bool is_forced() const { return drain_override == DrainOverride::kAll; }
+  };
+
+  /// How one attempt to withdraw is approved.
+  struct Attempt {
+    DrainPurpose purpose = DrainPurpose::kKeepRunning;
+    /// Null unless the attempt may go on without a primary.
+    ReplacementCheck check_replacements;
+    bool has_primary = true;
+  };
+
   enum class RouterWaitResult : uint8_t { kMoved, kTimedOut, kResumed };
   /// What a withdrawn filter does while no node answers it.
   enum class IsolationAction : uint8_t { kResume, kStandby, kIgnore };
   /// kMissing lasts only until the replacements are back or count as failed.
-  enum class ReplacementCheck : uint8_t { kPassed, kMissing, kResumed };
+  enum class ReplacementState : uint8_t { kPresent, kMissing, kResumed };
 
-  /// Ends a filter's unforced withdrawal if its replacements have failed. The waits that hold mutex_ poll it.
-  ReplacementCheck check_replacements(IsolationAction isolation_action);
+  replication::RequestResult withdraw_from_routers(Attempt attempt);
+  /// Asks the primary, or else the attempt's check, which it resets if the approval of an earlier drain stands.
+  replication::RequestResult approve_withdrawal(Attempt& attempt);
+  /// Repeats the approval once the routers have moved, because that can take less than ReplacementMonitor's detection
+  /// time.
+  replication::RequestResult confirm_withdrawal(const Attempt& attempt, IsolationAction isolation_action);
   /// Waits for start_drain and for missing replacements. It is refused at once if the filter returns to service.
-  replication::RequestResult request_approval(bool is_forced, IsolationAction isolation_action);
-  std::future<replication::RequestResult> start_drain(bool is_forced);
-  replication::RequestResult withdraw_from_routers(bool is_forced, const SpareCheck& is_spare = nullptr);
-  /// Repeats an approval by `is_spare`, or an earlier one if that is null, once the routers have moved.
-  replication::RequestResult confirm_without_primary(const SpareCheck& is_spare, IsolationAction isolation_action);
+  replication::RequestResult request_approval(const Attempt& attempt, bool is_forced, IsolationAction isolation_action);
+  std::future<replication::RequestResult> start_drain(const Attempt& attempt, bool is_forced);
   /// Returns kTimedOut if packets of sessions still arrive after kRouterTimeout.
-  RouterWaitResult wait_for_routers(Instant withdrawal_time, bool must_be_quiet, IsolationAction isolation_action);
+  RouterWaitResult wait_for_routers(IsolationAction isolation_action);
+  /// Ends a filter's unforced withdrawal if its replacements have failed. The waits that hold mutex_ poll it.
+  ReplacementState poll_replacements(IsolationAction isolation_action);
+  /// A tracker receives only copies, so its stop loses no packet.
+  [[nodiscard]] bool must_be_quiet() const { return node_.role == Role::kFilter && !state_.is_forced(); }
+  [[nodiscard]] bool has_new_packets() const { return plane_.count_session_packets() != state_.drained_packet_count; }
   void return_to_service();
   void update_standby();
   std::future<replication::RequestResult> finish_drain();
@@ -89,19 +116,7 @@ class DrainController {
   std::function<replication::Routing()> read_routing_;
   std::atomic<replication::RouterSet> retired_routers_ = 0;
   std::mutex mutex_;
-  std::optional<Instant> withdrawal_time_;
-  /// A router had no BFD session at withdrawal_time_, so it cannot confirm the withdrawal.
-  bool has_unconfirmed_router_ = false;
-  bool is_drained_ = false;
-  bool is_standby_ = false;  ///< See Replica::update_standby.
-  /// A forced drain also permits the stop that follows it.
-  bool is_forced_ = false;
-  /// The stop that follows this drain is checked like a drain, which needs no insert quorum.
-  bool is_insert_quorum_ignored_ = false;
-  /// The count of session packets at the end of the drain.
-  uint64_t drained_packet_count_ = 0;
-  bool is_stop_requested_ = false;  ///< The last withdrawal was for stop_node.
-  bool is_stopped_ = false;
+  State state_;
 };
 
 }  // namespace seawall

@@ -7,18 +7,18 @@
 #include <nlohmann/json.hpp>
 
 #include "base/version.h"
-#include "io/http/cluster_status.h"
 #include "io/thread/thread_heap.h"
 #include "io/thread/thread_priority.h"
 #include "node/exit_timer.h"
 #include "node/logging.h"
 #include "node/node.h"
-#include "node/spare_check.h"
+#include "node/replacement_check.h"
 
 namespace seawall {
 namespace {
 
 constexpr timespec kSignalWaitTimeout{.tv_nsec = 250'000'000};
+constexpr std::chrono::milliseconds kPeerStatusTimeout{800};
 
 /// Blocks the stop signals in this thread and in all that it starts, so that only sigtimedwait receives them.
 sigset_t block_stop_signals() {
@@ -44,23 +44,22 @@ void raise_descriptor_limit() {
 void serve_until_stopped(Node& node, const sigset_t& signals) {
   const ExitTimer exit_timer;  // Starts when this function returns or throws.
   std::string last_refusal;
-  nlohmann::json self;  // As of the approval, because a withdrawn node has no routers.
-  const auto is_spare = [&](SpareCheckStage stage) {
+  NodeStatus self;  // As of the approval, because a withdrawn node has no routers.
+  const auto check_replacements = [&](StopStage stage) -> std::optional<std::string> {
     try {
       // The files, because they may be newer than this process: the restart is what makes it use them.
       const ClusterDirectory& directory = node.get_context().get_directory();
-      if (stage == SpareCheckStage::kApproval) self = node.get_status();
-      return has_replacements(
-          self,
-          fetch_cluster_status(load_cluster_config(directory.get_config_path()), load_secrets(directory)).at("nodes"),
-          stage);
+      const ClusterConfig config = load_cluster_config(directory.get_config_path());
+      if (stage != StopStage::kAfterWithdrawal) self = parse_node_status(node.get_status());
+      const NodeStatuses nodes = fetch_node_statuses(config, load_secrets(directory), kPeerStatusTimeout);
+      const auto refusal = check_stop_without_primary(self, nodes, config, stage);
+      return refusal ? std::optional(refusal->message) : std::nullopt;
     } catch (const std::exception& error) {
-      spdlog::warn("cannot ask the other nodes whether they replace this one: {}", error.what());
-      return false;
+      return fmt::format("the other nodes cannot be asked: {}", error.what());
     }
   };
   const auto stop_node = [&] {
-    const replication::RequestResult result = node.get_drain_controller().stop_node(is_spare);
+    const replication::RequestResult result = node.get_drain_controller().stop_node(check_replacements);
     if (result.outcome == replication::RequestOutcome::kSucceeded) return true;
     if (std::exchange(last_refusal, result.message) != result.message) {
       spdlog::warn("the stop is refused until it is safe; SIGINT forces it and `seawall drain --resume` cancels it: {}",

@@ -7,8 +7,8 @@ from collections.abc import Callable
 import pytest
 from bfd_responder import UP, BfdResponder
 from local_cluster import LocalCluster, pause_process, wait_until
+from paused_thread import pause_thread
 from probe_network import Network
-from test_known_maintenance_issues import pause_thread
 
 OLD_CLIENT_PORT, NEW_CLIENT_PORT = 5000, 5001
 

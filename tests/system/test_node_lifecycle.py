@@ -15,10 +15,8 @@ from pathlib import Path
 
 import pytest
 from local_cluster import SEAWALL, LocalCluster, find_thread_id, pause_process, wait_until
+from paused_thread import PTRACE_DETACH, PTRACE_INTERRUPT, PTRACE_SEIZE, WAIT_FOR_ANY_THREAD
 from probe_network import ACK, Network, build_tcp_packet
-
-PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
-WAIT_FOR_ANY_THREAD = 0x40000000
 
 
 def wait_for_state(cluster: LocalCluster, name: str, state: str) -> None:
@@ -193,16 +191,46 @@ def test_a_filter_stays_while_a_router_sends_a_sparse_session(cluster: LocalClus
     assert "a router has not moved" in result.stderr, result.stdout
 
 
-def test_a_filter_stays_while_a_router_has_a_silent_session(
-    cluster: LocalCluster, request: pytest.FixtureRequest
-) -> None:
+def test_a_router_without_bfd_counts_as_moved_after_5_seconds_of_silence(cluster: LocalCluster) -> None:
+    """A limit of docs/promises.md. The drained filter forwards the session's next packet, unless it is stopped."""
     network = Network(cluster)
     network.establish_session(40000)
-    packet = build_tcp_packet(40000, ACK, 1001, 5001, is_inbound=True)
-    with network.repeat_packet(cluster.get_nodes()["filter-1"], packet, interval_seconds=15):
-        result = cluster.run("drain", "filter-1", expected_exit_code=None)
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=False, reason="5 s of silence end the drain"))
-    assert "a router has not moved" in result.stderr, result.stdout
+    node = cluster.get_nodes()["filter-1"]
+    time_before_packet = time.monotonic()
+    assert network.is_forwarded(node, 40000)
+    cluster.run("drain", "filter-1")
+    assert time.monotonic() - time_before_packet >= 5
+    assert network.is_forwarded(node, 40000)
+
+
+def test_a_drained_node_changes_the_rules_and_exports_its_sessions(cluster: LocalCluster) -> None:
+    Network(cluster).establish_session(40000)
+    cluster.run("drain", "filter-1")
+    for query in ("source=12.0.0.0/8&dry_run=1", "source=12.0.0.0/8"):
+        status, reply = cluster.send_admin_request("filter-1", "POST", f"/v1/rules/block?for=1h&{query}")
+        assert status == 200, reply
+    assert ",40000," in cluster.send_admin_request("filter-1", "GET", "/v1/sessions/export")[1]
+
+
+def test_a_stop_that_the_quorum_forbids_stays_refused_while_no_primary_answers(cluster: LocalCluster) -> None:
+    nodes = cluster.get_nodes()
+
+    def get_status() -> dict:
+        return json.loads(cluster.send_admin_request("filter-1", "GET", "/v1/status")[1])
+
+    pause_process(nodes["tracker-3"]["pid"])  # `up` continues the nodes when it stops.
+    wait_until(lambda: any(peer["is_lost"] for peer in get_status()["peers"]))
+    os.kill(nodes["filter-1"]["pid"], signal.SIGTERM)
+    wait_until(lambda: "2 of 3 voters and 1 of 2 filters" in cluster.read_logs()["filter-1"])
+    pause_process(nodes["tracker-2"]["pid"])
+    wait_until(
+        lambda: "no primary answers, and stopping filter-1 would leave 2 of 3" in cluster.read_logs()["filter-1"]
+    )
+    assert (get_status()["pid"], get_status()["is_draining"]) == (nodes["filter-1"]["pid"], False)
+
+    for name in ("tracker-2", "tracker-3"):
+        os.kill(nodes[name]["pid"], signal.SIGCONT)
+    wait_for_restart(cluster, "filter-1", nodes["filter-1"]["pid"])
 
 
 def test_a_bypassed_filter_without_a_table_exports_nothing(create_cluster, tmp_path: Path) -> None:

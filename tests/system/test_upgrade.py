@@ -265,37 +265,32 @@ def test_the_outdated_rules_of_a_hung_node_do_not_prevent_a_rollback(cluster: Lo
     assert "filter-1 restarted with build" in error  # The script's build differs from that of its process.
 
 
-def test_a_restart_command_installs_no_build_that_cannot_read_the_rules(cluster: LocalCluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("arguments", [(), ("--force",)], ids=["unforced", "forced"])
+def test_a_rollback_to_commit_1fad856_is_refused(cluster: LocalCluster, tmp_path: Path, arguments: tuple) -> None:
     cluster.run("upgrade", "--restart-command", "false", expected_exit_code=1)
     plan_path = cluster.directory / "run/upgrade.json"
     plan = json.loads(plan_path.read_text())
     for step in plan["steps"]:
-        assert step.pop("previous_rule_format") == 2  # Without it, the plan is one of release 0.1.0.
+        assert step.pop("previous_rule_format") >= 2  # Without it, the plan is one of that commit.
     plan_path.write_text(json.dumps(plan))
-    cluster.wait_until_ready()
-    cluster.run("rules", "block", "12.0.0.1", "--for", "1h")
     marker = tmp_path / "restarted"
+    command = ("upgrade", "--rollback", "--restart-command", f"touch {shlex.quote(str(marker))}; false", *arguments)
 
-    def roll_back(*arguments: str) -> str:
-        command = f"touch {shlex.quote(str(marker))}; false"
-        return cluster.run(
-            "upgrade", "--rollback", "--restart-command", command, *arguments, expected_exit_code=1
-        ).stderr
-
-    assert "cannot read the active rule set" in roll_back()
-    pid = cluster.get_nodes()["filter-1"]["pid"]
-    pause_process(pid)
-    try:
-        assert "cannot read the rule set of" in roll_back()
-    finally:
-        os.kill(pid, signal.SIGCONT)
+    assert "the target of filter-1 is commit 1fad856" in cluster.run(*command, expected_exit_code=1).stderr
     cluster.stop()
-    assert "cannot read the rule set of" in roll_back()
-    shutil.rmtree(cluster.directory / "data")  # As on an operator's machine.
-    assert "no node can say" in roll_back()
+    assert "the target of filter-1 is commit 1fad856" in cluster.run(*command, expected_exit_code=1).stderr
+    assert json.loads(plan_path.read_text()) == plan
     assert not marker.exists()
-    roll_back("--force")
-    assert marker.exists()
+
+
+def test_the_program_of_commit_1fad856_is_refused_as_a_target(cluster: LocalCluster, tmp_path: Path) -> None:
+    program = tmp_path / "seawall"
+    program.write_text('#!/bin/sh\n[ "$1" = --version ] && echo seawall 0.1.0 || echo "  top    Watch the site"\n')
+    program.chmod(0o755)
+    old_pids = get_field(cluster, "pid")
+    assert "is commit 1fad856" in cluster.run("upgrade", "--binary", program, expected_exit_code=1).stderr
+    assert get_field(cluster, "pid") == old_pids
+    assert "drained" not in cluster.read_logs()["filter-1"]
 
 
 def test_a_rollback_does_not_restart_the_last_voter(cluster: LocalCluster, tmp_path: Path) -> None:
@@ -321,7 +316,7 @@ def test_the_successor_of_a_skipped_node_gets_the_new_build(create_cluster, tmp_
 
 
 def test_a_rollback_ends_a_hung_node_without_the_supervisor(cluster: LocalCluster, tmp_path: Path) -> None:
-    """The `up` of release 0.1.0 only restarts nodes that have exited."""
+    """An earlier `up` only restarts nodes that have exited."""
     old_builds = get_field(cluster, "build")
     cluster.run("upgrade", "--binary", copy_as_another_build(tmp_path / "new"), *NO_SETTLING)
     pid = cluster.get_nodes()["filter-1"]["pid"]

@@ -251,7 +251,7 @@ class ClusterEditor {
     try {
       write_file(text, change_roster);
     } catch (const Error&) {
-      if (status && !status->at("is_draining")) control.resume_node();
+      if (status && !status->is_draining) control.resume_node();
       throw;
     }
     try {

@@ -1,7 +1,5 @@
 #include <fmt/core.h>
 
-#include <nlohmann/json.hpp>
-
 #include "cli/cluster/node_control.h"
 #include "cli/commands.h"
 #include "cli/common/command.h"
@@ -20,11 +18,11 @@ void run_drain(const CommonOptions& common, const DrainOptions& options) {
   if (options.is_resuming) {
     const auto status = node.find_status();
     node.resume_node();
-    if (status && status->value("is_stop_pending", false)) {
+    if (status && status->is_stop_pending) {
       fmt::print(
           "The pending stop is cancelled. If it came from `systemctl stop`, run `systemctl start --no-block "
           "seawall-{}@{}` there, so that systemd restarts the node after its next exit.\n",
-          status->at("role").get<std::string>(), options.name);
+          to_string(status->role), options.name);
     }
     node.wait_until_ready(kReadyTimeout);
     fmt::print("{} is ready.\n", options.name);

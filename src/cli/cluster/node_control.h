@@ -1,13 +1,13 @@
 #pragma once
 
 #include <functional>
-#include <nlohmann/json.hpp>
 #include <optional>
 
 #include "base/time.h"
 #include "config/secrets.h"
 #include "io/http/admin_client.h"
 #include "node/drain_override.h"
+#include "node/node_status.h"
 
 namespace seawall {
 
@@ -24,26 +24,24 @@ class NodeControl {
 
   /// Returns no value if the node does not answer.
   /// With `must_authenticate`, a CertificateError propagates instead of counting as no answer.
-  std::optional<nlohmann::json> find_status(bool must_authenticate = false) const;
+  std::optional<NodeStatus> find_status(bool must_authenticate = false) const;
   /// Returns once the routers have moved.
   /// With `is_leaving`, the node then also leaves the membership.
-  void drain_node(DrainOverride drain_override = DrainOverride::kNone, bool is_leaving = false) const;
+  void drain_node(DrainOverride drain_override = DrainOverride::kNone, bool is_leaving = false,
+                  DrainPurpose purpose = DrainPurpose::kKeepRunning) const;
   void resume_node() const;
   /// Drains the node and makes its process exit.
   void stop_node(bool is_forced = false) const;
 
   /// Returns the first status that is `ready` with BFD to `router_count` routers, or to all that the node lists.
-  nlohmann::json wait_until_ready(Duration timeout, size_t router_count = 0) const;
+  NodeStatus wait_until_ready(Duration timeout, size_t router_count = 0) const;
   /// Returns the first status for which `describe_problem` returns an empty text.
-  nlohmann::json wait_for_status(Duration timeout,
-                                 const std::function<std::string(const nlohmann::json&)>& describe_problem) const;
+  NodeStatus wait_for_status(Duration timeout,
+                             const std::function<std::string(const NodeStatus&)>& describe_problem) const;
 
  private:
   AdminClient client_;
 };
-
-/// Returns a text such as "degraded (loading a snapshot)".
-std::string describe_state(const nlohmann::json& status);
 
 /// Returns "exit code 1" or "signal 9" for a status that waitpid returned.
 std::string describe_exit(int wait_status);

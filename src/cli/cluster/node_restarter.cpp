@@ -14,7 +14,6 @@ namespace seawall {
 namespace {
 
 namespace fs = std::filesystem;
-using nlohmann::json;
 using Seconds = std::chrono::duration<double>;
 
 /// A process that does not answer gets this long to exit after each of SIGTERM and SIGKILL.
@@ -26,14 +25,14 @@ constexpr int kDrainAttemptCountMax = 5;
 void resume_if_drained(const NodeControl& control) {
   try {
     const auto status = control.find_status();
-    if (status && (status->at("is_draining") || status->value("is_stop_pending", false))) control.resume_node();
+    if (status && (status->is_draining || status->is_stop_pending)) control.resume_node();
   } catch (const Error& error) {
     print_progress(fmt::format("  the node could not be returned to service: {}", error.what()));
   }
 }
 
 /// Returns false if `send_request` fails and the process that had `status` has ended.
-bool try_request(const NodeControl& control, const json& status, const std::function<void()>& send_request) {
+bool try_request(const NodeControl& control, const NodeStatus& status, const std::function<void()>& send_request) {
   try {
     send_request();
     return true;
@@ -46,14 +45,13 @@ bool try_request(const NodeControl& control, const json& status, const std::func
 
 /// Drains the node, or its successor if it crashes meanwhile. Returns the status from before the drain, or nothing if
 /// no process answers.
-std::optional<json> drain_process(const NodeControl& control, std::optional<json> status,
-                                  DrainOverride drain_override) {
-  for (int attempt_count = 1; status && !try_request(control, *status, [&] { control.drain_node(drain_override); });
-       ++attempt_count) {
+std::optional<NodeStatus> drain_process(const NodeControl& control, std::optional<NodeStatus> status,
+                                        DrainOverride drain_override) {
+  const auto drain_node = [&] { control.drain_node(drain_override, /*is_leaving=*/false, DrainPurpose::kStop); };
+  for (int attempt_count = 1; status && !try_request(control, *status, drain_node); ++attempt_count) {
     throw_if_interrupted();
     if (attempt_count == kDrainAttemptCountMax) {
-      throw Error("{} exited during each of {} drains; read its log", status->at("name").get<std::string>(),
-                  attempt_count);
+      throw Error("{} exited during each of {} drains; read its log", status->name, attempt_count);
     }
     status = control.find_status(/*must_authenticate=*/true);
   }
@@ -98,7 +96,7 @@ void NodeRestarter::restart_node(const NodeConfig& node, const NodeControl& cont
     print_progress(old_status ? "  drained; restarting" : "  unreachable; restarting");
     const Instant restart_instant = read_clock();
     if (!restart_command_.empty()) {
-      run_restart_command(node, old_status ? old_status->at("state") : "unreachable");
+      run_restart_command(node, old_status ? old_status->state : ServiceState::kUnreachable);
     } else {
       if (!step.binary.empty()) select_binary(directory_.get_run_directory() / (node.name + ".binary"), step.binary);
       if (old_status) {
@@ -108,13 +106,13 @@ void NodeRestarter::restart_node(const NodeConfig& node, const NodeControl& cont
       }
     }
     // The pid alone does not suffice: the old one may be unknown, and a container reuses it.
-    const json status = control.wait_for_status(timeout_, [&](const json& candidate) {
-      const bool is_new = (old_status && candidate.at("pid") != old_status->at("pid")) ||
-                          candidate.at("uptime_seconds") <= Seconds(read_clock() - restart_instant).count();
+    const NodeStatus status = control.wait_for_status(timeout_, [&](const NodeStatus& candidate) {
+      const bool is_new = (old_status && candidate.pid != old_status->pid) ||
+                          candidate.uptime_seconds <= Seconds(read_clock() - restart_instant).count();
       return is_new ? "" : "still running its old process";
     });
-    if (const std::string build = status.at("build"); !step.build.empty() && build != step.build) {
-      throw Error("{} restarted with build {}, not {}; check what starts it", node.name, build, step.build);
+    if (!step.build.empty() && status.build != step.build) {
+      throw Error("{} restarted with build {}, not {}; check what starts it", node.name, status.build, step.build);
     }
   } catch (const std::exception&) {
     resume_if_drained(control);
@@ -122,12 +120,12 @@ void NodeRestarter::restart_node(const NodeConfig& node, const NodeControl& cont
   }
 }
 
-void NodeRestarter::run_restart_command(const NodeConfig& node, const std::string& state) const {
-  const std::optional<int> status =
-      run_shell(restart_command_,
-                {"SEAWALL_NODE=" + node.name, fmt::format("SEAWALL_ROLE={}", to_string(node.role)),
-                 "SEAWALL_HOST=" + to_string(node.admin_address.address), "SEAWALL_STATE=" + state},
-                timeout_);
+void NodeRestarter::run_restart_command(const NodeConfig& node, ServiceState state) const {
+  const std::optional<int> status = run_shell(
+      restart_command_,
+      {"SEAWALL_NODE=" + node.name, fmt::format("SEAWALL_ROLE={}", to_string(node.role)),
+       "SEAWALL_HOST=" + to_string(node.admin_address.address), fmt::format("SEAWALL_STATE={}", to_string(state))},
+      timeout_);
   if (!status) {
     throw Error("the restart command for {} did not end within --timeout {} s", node.name, Seconds(timeout_).count());
   }
@@ -149,9 +147,9 @@ void NodeRestarter::request_termination(const NodeConfig& node) const {
   replace_file(directory_.get_run_directory() / (node.name + ".restart"), "");
 }
 
-bool has_process_exited(const json& status, const json& later_status) {
+bool has_process_exited(const NodeStatus& status, const NodeStatus& later_status) {
   // A container reuses the pid.
-  return later_status.at("pid") != status.at("pid") || later_status.at("uptime_seconds") < status.at("uptime_seconds");
+  return later_status.pid != status.pid || later_status.uptime_seconds < status.uptime_seconds;
 }
 
 void select_binary(const fs::path& link, const std::string& binary) {

@@ -18,7 +18,7 @@ class NodeRestarter {
                     DrainOverride drain_override) const;
 
  private:
-  void run_restart_command(const NodeConfig& node, const std::string& state) const;
+  void run_restart_command(const NodeConfig& node, ServiceState state) const;
   /// Ends a process that does not answer, and makes `seawall up` start the next one without its restart delay.
   void request_termination(const NodeConfig& node) const;
 
@@ -31,6 +31,6 @@ class NodeRestarter {
 void select_binary(const std::filesystem::path& link, const std::string& binary);
 
 /// Returns whether the process that reported `status` no longer answers in `later_status` of the same node.
-bool has_process_exited(const nlohmann::json& status, const nlohmann::json& later_status);
+bool has_process_exited(const NodeStatus& status, const NodeStatus& later_status);
 
 }  // namespace seawall

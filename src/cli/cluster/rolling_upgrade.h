@@ -11,8 +11,8 @@ struct UpgradePolicy {
   Duration ready_timeout = kReadyTimeout;
   /// How long it must then stay ready before the next node is drained.
   Duration settle_time = std::chrono::seconds{1};
-  /// Drains a filter even if no other is ready, a voter even if no two others are, and stops either even if the insert
-  /// quorum needs it.
+  /// Drains a filter even if no other is ready, a voter even if no two others are, and stops either even if the
+  /// activation quorum needs it.
   bool is_forced = false;
   /// Includes the skipped nodes.
   replication::NodeCounts roster_counts;
@@ -25,16 +25,14 @@ class RollingUpgrade {
   RollingUpgrade(ClusterDirectory directory, ClusterConfig cluster, Secrets secrets, UpgradePolicy policy);
 
   /// Returns the status of every node once all are ready, except perhaps `ignored_name`. Throws an Error otherwise.
-  nlohmann::json require_healthy_cluster(std::string_view ignored_name = {}) const;
+  NodeStatuses require_healthy_cluster(std::string_view ignored_name = {}) const;
 
   /// Throws an Error if the cluster is too small to lose a voter or a filter, unless the policy is forced.
   void require_spare_nodes() const;
 
-  /// Throws an Error if the step's program cannot decode the active rule set, so that its node would never be ready.
-  void require_readable_rules(const UpgradeStep& step) const;
-
-  /// Throws an Error if run_plan would refuse the program of `plan` for the rule set. Changes nothing.
-  void require_suitable_binary(UpgradePlan plan) const;
+  /// Throws an Error if a node or a target of `plan` is commit 1fad856 or earlier, or if run_plan would refuse a
+  /// program of `plan` for the rule set. Changes nothing.
+  void require_suitable_builds(UpgradePlan plan) const;
 
   /// Throws an Error unless `plan` has a restart command, or `seawall up` runs here and the plan's programs exist.
   void require_restart_method(const UpgradePlan& plan) const;
@@ -47,16 +45,18 @@ class RollingUpgrade {
   std::filesystem::path get_plan_path() const { return directory_.get_run_directory() / "upgrade.json"; }
 
  private:
-  nlohmann::json fetch_nodes() const;
-  void run_steps(UpgradePlan& plan, const nlohmann::json& initial_nodes) const;
-  void require_readable_stored_rules(const UpgradePlan& plan, const nlohmann::json& nodes) const;
-  /// Says why a build that reads only format 1 may not be able to run the cluster's rule set.
-  std::optional<std::string> find_format1_problem(const nlohmann::json& nodes) const;
+  NodeStatuses fetch_nodes() const;
+  NodeStatuses fetch_nodes_with_progress() const;
+  void run_steps(UpgradePlan& plan, const NodeStatuses& initial_nodes) const;
+  void run_final_check(UpgradePlan& plan, const NodeStatuses& final_nodes) const;
+  /// Throws an Error if the step's program cannot decode the rule set that its node would run, which would then never
+  /// be ready. The policy can force the step of a node that is not ready.
+  void require_readable_rules(const UpgradeStep& step, const NodeStatuses& nodes) const;
+  void require_readable_rules(const UpgradePlan& plan, const NodeStatuses& nodes) const;
   void restore_failed_nodes(UpgradePlan& plan) const;
   bool wait_for_quorum(Duration timeout) const;
   /// `nodes` is the current status of the cluster.
-  void start_step(UpgradePlan& plan, UpgradeStep& step, const nlohmann::json& nodes,
-                  DrainOverride drain_override) const;
+  void start_step(UpgradePlan& plan, UpgradeStep& step, const NodeStatuses& nodes, DrainOverride drain_override) const;
   void finish_step(UpgradePlan& plan, UpgradeStep& step) const;
 
   ClusterDirectory directory_;

@@ -1,11 +1,9 @@
 #include "cli/cluster/stored_rules.h"
 
 #include "base/file.h"
-#include "cli/cluster/shell_command.h"
 #include "cli/common/progress.h"
 #include "io/disk/disk_file_system.h"
 #include "rules/formats/codec.h"
-#include "rules/formats/formatter.h"
 #include "storage/rule_store.h"
 
 namespace seawall {
@@ -23,22 +21,6 @@ std::optional<rules::Spec> load_stored_rules(const ClusterDirectory& directory, 
   const auto rule_set = storage::RuleStore(data).load_rules();
   scratch.remove_file("rules");
   return rule_set ? std::optional(rules::decode(*rule_set->content)) : std::nullopt;
-}
-
-std::optional<std::string> find_unreadable_feature(const ClusterDirectory& directory, uint64_t cluster_id,
-                                                   const UpgradeStep& step, Duration timeout) {
-  const std::optional<rules::Spec> spec =
-      step.binary.empty() ? std::nullopt : load_stored_rules(directory, cluster_id, step.name);
-  if (!spec) return std::nullopt;
-  const std::optional<std::string> feature = rules::find_format2_feature(*spec);
-  if (!feature) return std::nullopt;
-
-  const std::string text_path = directory.get_run_directory() / "rule-check" / "rules.toml";
-  replace_file(text_path, rules::format_rules(*spec), kOwnerOnlyPermissions);
-  const std::optional<int> status = run_shell(R"("$SEAWALL_BINARY" rules check "$SEAWALL_RULES" >/dev/null)",
-                                              {"SEAWALL_BINARY=" + step.binary, "SEAWALL_RULES=" + text_path}, timeout);
-  fs::remove(text_path);
-  return status == 0 ? std::nullopt : feature;
 }
 
 }  // namespace seawall

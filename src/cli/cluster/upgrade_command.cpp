@@ -50,9 +50,9 @@ std::map<std::string, std::string> fetch_builds(const CommonOptions& common, con
   ClusterConfig cluster = common.load_config();
   std::erase_if(cluster.nodes, [&](const NodeConfig& node) { return std::ranges::count(names, node.name) == 0; });
   const ProgressDisplay progress("asking the skipped nodes");
-  const nlohmann::json status = fetch_cluster_status(cluster, common.load_secrets(), kStatusTimeout);
   std::map<std::string, std::string> builds;
-  for (const nlohmann::json& node : status.at("nodes")) builds[node.at("name")] = node.value("build", "");
+  for (const NodeStatus& node : fetch_node_statuses(cluster, common.load_secrets(), kStatusTimeout))
+    builds[node.name] = node.build;
   return builds;
 }
 
@@ -63,7 +63,6 @@ UpgradePlan choose_plan(const CommonOptions& common, const UpgradeOptions& optio
     const std::string binary = resolve_binary(options.binary);
     UpgradePlan plan = make_upgrade_plan(upgrade.require_healthy_cluster(), binary, options.restart_command);
     upgrade.require_restart_method(plan);
-    upgrade.require_readable_rules(plan.steps.front());
     plan.skipped_builds = fetch_builds(common, options.skipped_names);
     if (saved) inherit_previous_builds(plan, *saved);
     return plan;
@@ -98,22 +97,17 @@ void run_upgrade(const CommonOptions& common, const UpgradeOptions& options) {
     require_complete_config(cluster, common.load_secrets());
     require_return_paths(common.directory, cluster, common.load_secrets());
   }
-  const replication::NodeCounts roster_counts{
-      static_cast<size_t>(std::ranges::count(cluster.nodes, true, &NodeConfig::is_voter)),
-      static_cast<size_t>(std::ranges::count(cluster.nodes, Role::kFilter, &NodeConfig::role))};
-  const RollingUpgrade upgrade(
-      common.directory, omit_nodes(cluster, options.skipped_names), common.load_secrets(),
-      {to_duration(options.timeout_seconds), to_duration(options.settle_seconds), options.is_forced, roster_counts});
+  const RollingUpgrade upgrade(common.directory, omit_nodes(cluster, options.skipped_names), common.load_secrets(),
+                               {to_duration(options.timeout_seconds), to_duration(options.settle_seconds),
+                                options.is_forced, count_roster_nodes(cluster)});
   const fs::path run_directory = common.directory.get_run_directory();
   fs::create_directories(run_directory);
   const FileDescriptor lock = try_lock_file(run_directory / "upgrade.lock");
   if (!lock) throw Error("another `seawall upgrade` is running in this directory; wait until it ends");
 
   UpgradePlan plan = choose_plan(common, options, upgrade, load_upgrade_plan(upgrade.get_plan_path()));
-  if (options.is_rollback && !options.binary.empty()) {
-    set_target_binary(plan, resolve_binary(options.binary));
-    upgrade.require_suitable_binary(plan);  // A refused program must not replace the saved target.
-  }
+  if (options.is_rollback && !options.binary.empty()) set_target_binary(plan, resolve_binary(options.binary));
+  upgrade.require_suitable_builds(plan);  // A refused plan must not replace the saved one.
   defer_interruptions();
   std::ignore =
       std::signal(SIGPIPE, [](int /*signal_number*/) {});  // Unlike SIG_IGN, the restart command does not inherit it.

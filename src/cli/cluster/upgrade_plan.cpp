@@ -31,18 +31,18 @@ std::string remove_deleted_marker(const std::string& path) {
   return path.ends_with(kMarker) ? path.substr(0, path.size() - kMarker.size()) : path;
 }
 
-/// Release 0.1.0 does not report its format.
-uint32_t get_rule_format(const nlohmann::json& node) { return node.value("rule_format", 1); }
+/// An unreachable node reports no build.
+const std::string& get_build_or(const NodeStatus& node, const std::string& assumed_build) {
+  return node.build.empty() ? assumed_build : node.build;
+}
 
 /// Returns the first step that takes its node from another build to `build`, or nullptr. A restart command names no
 /// target, so the build that the node reports in `nodes` is used.
-const UpgradeStep* find_upgraded_step(const UpgradePlan& plan, const nlohmann::json& nodes, const std::string& build) {
+const UpgradeStep* find_upgraded_step(const UpgradePlan& plan, const NodeStatuses& nodes, const std::string& build) {
   if (plan.is_rollback) return nullptr;
   for (const UpgradeStep& step : plan.steps) {
     if (step.previous_build == build) continue;
-    const auto has_build = [&](const nlohmann::json& node) {
-      return node.at("name") == step.name && node.value("build", "") == build;
-    };
+    const auto has_build = [&](const NodeStatus& node) { return node.name == step.name && node.build == build; };
     if (step.build.empty() ? std::ranges::any_of(nodes, has_build) : step.build == build) return &step;
   }
   return nullptr;
@@ -72,26 +72,26 @@ bool was_skipped_with_build(const UpgradePlan& plan, const std::string& name, co
 
 /// A node that was added or left out gets the target of the others. A rollback restarts it unless it reports that
 /// build; an unreachable node reports none.
-UpgradeStep make_missing_step(const UpgradePlan& plan, const nlohmann::json& node) {
+UpgradeStep make_missing_step(const UpgradePlan& plan, const NodeStatus& node) {
   const UpgradeStep& other = plan.steps.at(0);
-  const std::string build = node.value("build", "");
-  UpgradeStep step{.name = node.at("name"),
+  const std::string build = node.build;
+  UpgradeStep step{.name = node.name,
                    .binary = other.binary,
                    .build = other.build,
-                   .previous_binary = node.value("binary", other.previous_binary),
+                   .previous_binary = node.binary,
                    .previous_build = build,
                    .state = plan.is_rollback && build == other.build ? StepState::kDone : StepState::kPending,
                    .rule_format = other.rule_format,
-                   .previous_rule_format = get_rule_format(node),
-                   .initial_build = node.value("build", other.initial_build),
-                   .is_previous_build_assumed = !was_skipped_with_build(plan, node.at("name"), build)};
+                   .previous_rule_format = node.rule_format,
+                   .initial_build = get_build_or(node, other.initial_build),
+                   .is_previous_build_assumed = !was_skipped_with_build(plan, node.name, build)};
   if (build.empty() || plan.is_rollback) copy_previous_build(other, step);
   return step;
 }
 
-void add_missing_steps(UpgradePlan& plan, const nlohmann::json& nodes) {
-  for (const nlohmann::json& node : nodes) {
-    if (std::ranges::count(plan.steps, node.at("name").get<std::string>(), &UpgradeStep::name) == 0) {
+void add_missing_steps(UpgradePlan& plan, const NodeStatuses& nodes) {
+  for (const NodeStatus& node : nodes) {
+    if (std::ranges::count(plan.steps, node.name, &UpgradeStep::name) == 0) {
       plan.steps.push_back(make_missing_step(plan, node));
     }
   }
@@ -99,13 +99,13 @@ void add_missing_steps(UpgradePlan& plan, const nlohmann::json& nodes) {
 }
 
 /// Returns the fields of the cluster status that make_upgrade_plan has recorded in `plan`.
-nlohmann::json list_initial_nodes(const UpgradePlan& plan) {
-  auto nodes = nlohmann::json::array();
+NodeStatuses list_initial_nodes(const UpgradePlan& plan) {
+  NodeStatuses nodes;
   for (const UpgradeStep& step : plan.steps) {
-    nodes.push_back({{"name", step.name},
-                     {"binary", step.previous_binary},
-                     {"build", step.previous_build},
-                     {"rule_format", step.previous_rule_format}});
+    nodes.push_back({.name = step.name,
+                     .binary = step.previous_binary,
+                     .build = step.previous_build,
+                     .rule_format = step.previous_rule_format});
   }
   return nodes;
 }
@@ -133,16 +133,15 @@ std::vector<UpgradeStep> list_unrestored_steps(const UpgradePlan& plan, const Up
 
 bool UpgradePlan::is_finished() const { return std::ranges::none_of(steps, &UpgradeStep::is_due); }
 
-UpgradePlan make_upgrade_plan(nlohmann::json nodes, const std::string& binary, const std::string& restart_command) {
-  std::ranges::stable_sort(nodes.get_ref<nlohmann::json::array_t&>(), {}, [](const nlohmann::json& node) {
-    return std::pair{node.at("role") == "tracker", node.value("is_primary", false)};
-  });
+UpgradePlan make_upgrade_plan(NodeStatuses nodes, const std::string& binary, const std::string& restart_command) {
+  std::ranges::stable_sort(
+      nodes, {}, [](const NodeStatus& node) { return std::pair{node.role == Role::kTracker, node.is_primary}; });
   const std::string build = binary.empty() ? "" : compute_build_id(binary);
   UpgradePlan plan{.restart_command = restart_command};
-  for (const nlohmann::json& node : nodes) {
-    plan.steps.push_back({node.at("name"), binary, build, node.at("binary"), node.at("build")});
-    plan.steps.back().previous_rule_format = get_rule_format(node);
-    plan.steps.back().initial_build = node.at("build");
+  for (const NodeStatus& node : nodes) {
+    plan.steps.push_back({node.name, binary, build, node.binary, node.build});
+    plan.steps.back().previous_rule_format = node.rule_format;
+    plan.steps.back().initial_build = node.build;
   }
   return plan;
 }
@@ -205,7 +204,7 @@ void inherit_previous_builds(UpgradePlan& plan, UpgradePlan saved) {
   }
 }
 
-void infer_previous_builds(UpgradePlan& plan, const nlohmann::json& nodes) {
+void infer_previous_builds(UpgradePlan& plan, const NodeStatuses& nodes) {
   for (UpgradeStep& step : plan.steps) {
     if (!step.is_previous_build_assumed) continue;
     if (const UpgradeStep* other = find_upgraded_step(plan, nodes, step.previous_build))
@@ -213,16 +212,15 @@ void infer_previous_builds(UpgradePlan& plan, const nlohmann::json& nodes) {
   }
 }
 
-void reconcile_plan(UpgradePlan& plan, const nlohmann::json& nodes) {
+void reconcile_plan(UpgradePlan& plan, const NodeStatuses& nodes) {
   for (UpgradeStep& step : plan.steps) {
-    const auto is_its_node = [&](const nlohmann::json& node) { return node.at("name") == step.name; };
-    if (step.is_due() && std::ranges::none_of(nodes, is_its_node)) step.state = StepState::kSkipped;
+    if (step.is_due() && find_status(nodes, step.name) == nullptr) step.state = StepState::kSkipped;
   }
   add_missing_steps(plan, nodes);
-  for (const nlohmann::json& node : nodes) {
-    const auto step = std::ranges::find(plan.steps, node.at("name").get<std::string>(), &UpgradeStep::name);
-    if (step->initial_build.empty()) step->initial_build = node.value("build", step->previous_build);
-    const bool has_other_build = !step->build.empty() && node.value("build", step->build) != step->build;
+  for (const NodeStatus& node : nodes) {
+    const auto step = std::ranges::find(plan.steps, node.name, &UpgradeStep::name);
+    if (step->initial_build.empty()) step->initial_build = get_build_or(node, step->previous_build);
+    const bool has_other_build = !step->build.empty() && get_build_or(node, step->build) != step->build;
     if (step->state == StepState::kSkipped || (step->state == StepState::kDone && has_other_build)) {
       step->state = StepState::kStarted;
     }
@@ -252,7 +250,7 @@ std::optional<UpgradePlan> load_upgrade_plan(const std::filesystem::path& path) 
       throw Error("{} has format_version {}; use the build that wrote it, or remove it", path.string(),
                   document.at("format_version").dump());
     }
-    for (nlohmann::json& step : document.at("steps")) {  // A plan of release 0.1.0 lacks these fields.
+    for (nlohmann::json& step : document.at("steps")) {  // A plan of commit 1fad856 lacks these fields.
       step.emplace("router_count", 0);
       step.emplace("rule_format", document.at("is_rollback") == true ? 1 : 0);
       step.emplace("previous_rule_format", 1);

@@ -2,10 +2,11 @@
 
 #include <filesystem>
 #include <map>
-#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 #include <vector>
+
+#include "node/node_status.h"
 
 namespace seawall {
 
@@ -51,7 +52,7 @@ struct UpgradePlan {
 };
 
 /// Orders the nodes of a cluster status: filters, then trackers, and the primary last, so that it hands over only once.
-UpgradePlan make_upgrade_plan(nlohmann::json nodes, const std::string& binary, const std::string& restart_command);
+UpgradePlan make_upgrade_plan(NodeStatuses nodes, const std::string& binary, const std::string& restart_command);
 
 /// Returns every node that `upgrade` has touched to its previous build, the most recent one first.
 UpgradePlan make_rollback_plan(const UpgradePlan& upgrade, const std::string& restart_command);
@@ -67,11 +68,11 @@ void inherit_previous_builds(UpgradePlan& plan, UpgradePlan saved);
 
 /// If the upgrade takes another node to the assumed previous build of a step, that step gets that node's previous
 /// build instead. `nodes` holds the status of any of the nodes.
-void infer_previous_builds(UpgradePlan& plan, const nlohmann::json& nodes);
+void infer_previous_builds(UpgradePlan& plan, const NodeStatuses& nodes);
 
 /// Makes `plan` cover exactly the `nodes` of a cluster status: it skips the steps of other nodes, adds the missing
 /// ones, and repeats those whose node reports another build than the step's.
-void reconcile_plan(UpgradePlan& plan, const nlohmann::json& nodes);
+void reconcile_plan(UpgradePlan& plan, const NodeStatuses& nodes);
 
 /// Throws an Error unless `seawall up` can start the build of each due step.
 void require_binaries(const UpgradePlan& plan);

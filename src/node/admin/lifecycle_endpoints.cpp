@@ -16,9 +16,10 @@ void drain_node(Node& node, const HttpRequest& request) {
   const nlohmann::json options = request.body.empty() ? nlohmann::json::object() : request.parse_json();
   const bool is_leaving = options.value("leave", false);
   DrainOverride drain_override = DrainOverride::kNone;
-  if (options.value("ignore_insert_quorum", false)) drain_override = DrainOverride::kInsertQuorum;
+  if (options.value("ignore_insert_quorum", false)) drain_override = DrainOverride::kQuorum;
   if (options.value("force", false)) drain_override = DrainOverride::kAll;
-  require_success(node.get_drain_controller().drain_node(drain_override));
+  const DrainPurpose purpose = options.value("before_stop", false) ? DrainPurpose::kStop : DrainPurpose::kKeepRunning;
+  require_success(node.get_drain_controller().drain_node(drain_override, purpose));
   if (is_leaving) node.get_drain_controller().prepare_removal();
 }
 

@@ -146,6 +146,7 @@ nlohmann::json format_status(const NodeReport& report) {
       {"connected_router_count", report.connected_router_count},
       {"bfd_detection_seconds", to_seconds(replica.routing.detection_time)},
       {"is_mirror_silent", replica.is_mirror_silent},
+      {"has_stalled_worker", report.has_stalled_worker},
       {"has_output_failure", !report.output_failure.empty()},
       {"is_bfd_slow", report.is_bfd_slow},
       {"disk_error_age_seconds", report.disk_error_age ? nlohmann::json(to_seconds(*report.disk_error_age)) : nullptr},

@@ -102,7 +102,7 @@ RuleChanger::Preview RuleChanger::preview_request(ChangeRequest request) {
 
 rules::Impact RuleChanger::analyze_impact(Preview& preview, const ScanStopCondition& may_stop,
                                           const std::function<void(double)>& report_progress) {
-  if (api_.get_context().get_health(read_clock()) == Health::kDown) {
+  if (!get_status().is_verified) {
     throw HttpError(kHttpUnavailable, "this node's session table is not verified; ask a node that is ready");
   }
   const rules::RuleSet active(preview.active);

@@ -67,9 +67,8 @@ void scan_sessions(AdminApi& api, const SessionSelector& selector,
   std::vector<SessionEntry> selected;
   const uint64_t reload_count = require_verified_table(api);
   for (size_t index = 0; index < table.get_partition_count(); ++index) {
-    if (context.get_health(read_clock()) == Health::kDown) {
-      throw HttpError(kHttpUnavailable, fmt::format("{} is starting or stopping; try again", context.get_node().name));
-    }
+    if (api.is_stopping())
+      throw HttpError(kHttpUnavailable, fmt::format("{} is stopping; try again", context.get_node().name));
     stored.clear();
     selected.clear();
     table.read_partition(index, stored);

@@ -22,9 +22,7 @@ void Drain::start(RequestId request, bool is_forced, bool is_stop) {
     return begin_draining(request);
   }
   client_.start(request::Drain{peers_.get_local_id(), is_stop}, 2 * kReplacementTimeout,
-                [this, request, is_stop, cancel_count = cancel_count_](const RequestResult& response) {
-                  const RequestResult result =
-                      is_stop && cancel_count == cancel_count_ ? decide_stop(response) : response;
+                [this, request, is_stop, cancel_count = cancel_count_](const RequestResult& result) {
                   if (result.outcome == RequestOutcome::kRefused) set_stopping(false);
                   if (result.outcome != RequestOutcome::kSucceeded) {
                     environment_.complete_request(request, result);
@@ -32,19 +30,9 @@ void Drain::start(RequestId request, bool is_forced, bool is_stop) {
                     environment_.complete_request(request, {RequestOutcome::kRefused, "the drain was cancelled"});
                   } else {
                     set_stopping(is_stop);
-                    begin_draining(request, result.message);
+                    begin_draining(request);
                   }
                 });
-}
-
-RequestResult Drain::decide_stop(const RequestResult& response) {
-  const bool lacks_insert_quorum = response.message.find(kNoInsertQuorumText) != std::string::npos;
-  if (response.outcome == RequestOutcome::kRefused) {
-    if (lacks_insert_quorum) quorum_refusal_ = response;
-    return response;
-  }
-  if (response.outcome == RequestOutcome::kSucceeded && !lacks_insert_quorum) quorum_refusal_.reset();
-  return quorum_refusal_.value_or(response);
 }
 
 void Drain::announce_shutdown(RequestId request) {
@@ -68,8 +56,7 @@ void Drain::set_stopping(bool is_stopping) {
   if (kind != StopKind::kUnplanned) kind = is_stopping ? std::optional(StopKind::kPlanned) : std::nullopt;
 }
 
-void Drain::begin_draining(RequestId request, std::string warning) {
-  warning_ = std::move(warning);
+void Drain::begin_draining(RequestId request) {
   local_.summary.is_draining = true;
   local_.is_standby = false;
   if (!replacements_ && peers_.is_filter(peers_.get_local_id())) {
@@ -91,7 +78,6 @@ void Drain::finish(RequestId request) {
 
 void Drain::cancel() {
   ++cancel_count_;
-  quorum_refusal_.reset();
   local_.summary.is_draining = false;
   local_.summary.stop_kind.reset();
   local_.is_standby = false;
@@ -119,7 +105,7 @@ void Drain::advance_drain(Instant flush_point) {
   const std::optional<NodeId> primary = view_.find_primary();
   if (!starting_.empty() && (!peers_.is_voter(peers_.get_local_id()) || (primary && primary != peers_.get_local_id()) ||
                              clock_.poll_timer(start_time_, 2 * kLeaderTimeout))) {
-    complete_all(starting_, {RequestOutcome::kSucceeded, warning_});
+    complete_all(starting_, {});
   }
   if (finish_time_ == kNever) return;
   if (flush_point >= finish_time_ && !std::exchange(local_.report.requests_leave, true)) outbox_.request_poll();

@@ -33,11 +33,8 @@ class Drain {
   bool update_standby();
 
  private:
-  /// A stop that was refused for the insert quorum stays refused until a primary finds that quorum without this node.
-  /// Otherwise a short fault of another node, during which there is no such quorum to protect, would permit the stop.
-  RequestResult decide_stop(const RequestResult& response);
   void set_stopping(bool is_stopping);
-  void begin_draining(RequestId request, std::string warning = {});
+  void begin_draining(RequestId request);
   void complete_all(std::vector<RequestId>& requests, const RequestResult& result);
 
   Environment& environment_;
@@ -49,12 +46,9 @@ class Drain {
   Outbox& outbox_;
   RequestClient& client_;
   uint64_t cancel_count_ = 0;
-  std::optional<RequestResult> quorum_refusal_;
   std::vector<RequestId> announcing_;
   Instant announcement_time_ = kNever;
   std::vector<RequestId> starting_;
-  /// The message of the results for `starting_`; see describe_quorum_loss.
-  std::string warning_;
   Instant start_time_ = kNever;
   std::vector<RequestId> finishing_;
   /// When the workers stopped.

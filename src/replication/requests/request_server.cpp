@@ -1,7 +1,5 @@
 #include "replication/requests/request_server.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "replication/requests/roster_changes.h"
@@ -11,10 +9,6 @@ namespace {
 
 constexpr Duration kAbandonedJobTimeout = std::chrono::milliseconds(500);
 constexpr Duration kResultRetention = std::chrono::seconds(5);
-
-RequestResult make_result(std::optional<std::string> refusal) {
-  return refusal ? RequestResult{RequestOutcome::kRefused, std::move(*refusal)} : RequestResult{};
-}
 
 }  // namespace
 
@@ -68,28 +62,18 @@ std::optional<RequestResult> RequestServer::evaluate(Job& job, std::vector<Recor
   std::optional<std::string> refusal =
       put != nullptr ? put_in_roster(put->node, roster)
                      : remove_from_roster(peers_, std::get<request::RemoveNode>(operation).node, roster);
-  if (refusal) return make_result(std::move(refusal));
+  if (refusal) return RequestResult{RequestOutcome::kRefused, std::move(*refusal)};
   records.emplace_back(record::SetRoster{std::move(roster), token});
   return std::nullopt;
 }
 
 std::optional<RequestResult> RequestServer::evaluate_drain(const Job& job) {
   const NodeSet stopping_nodes = find_stopping_nodes();
-  std::optional<std::string> refusal = check_drain(peers_, job.source, stopping_nodes);
-  std::string warning = describe_quorum_loss(peers_, job.source, stopping_nodes);
-  if (!refusal && std::get<request::Drain>(job.request.operation).is_stop.value_or(false)) {
-    refusal = check_stop(peers_, job.source, stopping_nodes);
-    const NodeCounts reachable = peers_.count_nodes([this](NodeId node) { return peers_.is_reachable(node); });
-    // A site that already lacks the insert quorum must be able to restart its nodes.
-    if (refusal && !peers_.get_quorums().is_insert_quorum(reachable)) {
-      refusal.reset();
-      warning += fmt::format("{}the reachable nodes are already {}", warning.empty() ? "" : "; ", kNoInsertQuorumText);
-    }
-  }
+  const bool is_stop = std::get<request::Drain>(job.request.operation).is_stop.value_or(false);
+  const std::optional<StopRefusal> refusal = check_drain(peers_, job.source, is_stop, stopping_nodes);
   const bool must_wait = refusal || has_only_new_replacements(peers_, job.source, stopping_nodes);
   if (must_wait && !clock_.poll_timer(job.start_time, kReplacementTimeout)) return std::nullopt;
-  if (refusal) return make_result(std::move(refusal));
-  return RequestResult{RequestOutcome::kSucceeded, std::move(warning)};
+  return refusal ? RequestResult{RequestOutcome::kRefused, refusal->message} : RequestResult{};
 }
 
 std::optional<RequestResult> RequestServer::evaluate_abandonment(const Job& job, const NodeSet& nodes,

@@ -7,31 +7,12 @@
 namespace seawall::replication {
 namespace {
 
-bool is_remaining(const PeerTable& peers, NodeId node, const NodeSet& stopping_nodes) {
-  return !stopping_nodes.test(node) && peers.is_reachable(node) &&
-         peers.get_peer(node).summary.health == Health::kReady;
-}
-
 bool may_replace(const PeerTable& peers, NodeId other, NodeId node, const NodeSet& stopping_nodes) {
-  return other != node && peers.is_filter(other) == peers.is_filter(node) && is_remaining(peers, other, stopping_nodes);
+  return other != node && peers.is_filter(other) == peers.is_filter(node) && !stopping_nodes.test(other) &&
+         peers.is_reachable(other) && peers.get_peer(other).summary.health == Health::kReady;
 }
 
 Routing get_routing(const Peer& peer) { return peer.summary.routing.value_or(Routing{}); }
-
-bool has_routed_replacements(const PeerTable& peers, NodeId node, const NodeSet& stopping_nodes) {
-  RouterSet routers_with_one = 0;
-  RouterSet routers_with_two = 0;
-  for (const RosterEntry& other : peers.get_roster().nodes) {
-    if (!may_replace(peers, other.id, node, stopping_nodes)) continue;
-    const RouterSet ready_routers = get_routing(peers.get_peer(other.id)).ready_routers;
-    routers_with_two |= routers_with_one & ready_routers;
-    routers_with_one |= ready_routers;
-  }
-  // Two trackers remain, so that one never receives the whole mirror.
-  const RouterSet covered_routers = peers.is_filter(node) ? routers_with_one : routers_with_two;
-  const Routing routing = get_routing(peers.get_peer(node));
-  return (routing.usable_routers & ~routing.retired_routers.value_or(0) & ~covered_routers) == 0;
-}
 
 }  // namespace
 
@@ -85,48 +66,26 @@ bool has_only_new_replacements(const PeerTable& peers, NodeId node, const NodeSe
   return has_new_replacement;
 }
 
-std::optional<std::string> check_drain(const PeerTable& peers, NodeId node, const NodeSet& stopping_nodes) {
-  const auto is_spare = [&](NodeId other) { return other != node && is_remaining(peers, other, stopping_nodes); };
-  const std::string name = peers.get_roster().get_name(node);
-  if (peers.is_voter(node) && std::ranges::count_if(peers.get_voters(), is_spare) < 2) {
-    return fmt::format("stopping {} would leave fewer than two ready voters; wait until the others are ready", name);
+std::optional<StopRefusal> check_drain(const PeerTable& peers, NodeId node, bool is_stop,
+                                       const NodeSet& stopping_nodes) {
+  LeavingNode leaving_node;
+  std::vector<RemainingNode> remaining_nodes;
+  for (const RosterEntry& entry : peers.get_roster().nodes) {
+    const Summary& summary = peers.get_peer(entry.id).summary;
+    const Routing routing = get_routing(peers.get_peer(entry.id));
+    if (entry.id == node) {
+      leaving_node = {.name = entry.name,
+                      .kind = entry.kind,
+                      .leaves_quorum = is_stop && summary.is_survivor(),
+                      .routers = routing.usable_routers & ~routing.retired_routers.value_or(0)};
+    } else if (!stopping_nodes.test(entry.id) && peers.is_reachable(entry.id)) {
+      remaining_nodes.push_back({.kind = entry.kind,
+                                 .can_replace = summary.health == Health::kReady,
+                                 .counts_for_quorum = summary.is_current && !summary.stop_kind,
+                                 .routers = routing.ready_routers});
+    }
   }
-  if (peers.is_filter(node) && std::ranges::none_of(peers.get_filters(), is_spare)) {
-    return fmt::format("stopping {} would leave no ready filter; wait until another is ready", name);
-  }
-  if (has_routed_replacements(peers, node, stopping_nodes)) return std::nullopt;
-  return fmt::format(
-      "stopping {} would leave {} with BFD to every router; check the others' router links and cluster.toml", name,
-      peers.is_filter(node) ? "no ready filter" : "fewer than two ready trackers");
-}
-
-std::optional<std::string> check_stop(const PeerTable& peers, NodeId node, const NodeSet& stopping_nodes) {
-  if (!peers.is_voter(node) && !peers.is_filter(node)) return std::nullopt;
-  const NodeCounts remaining = peers.count_nodes([&](NodeId other) {
-    const Peer& peer = peers.get_peer(other);
-    return other != node && !stopping_nodes.test(other) && peers.is_reachable(other) && peer.summary.is_current &&
-           !peer.summary.stop_kind;
-  });
-  if (peers.get_quorums().is_insert_quorum(remaining)) return std::nullopt;
-  return fmt::format(
-      "stopping {} would leave {} of {} voters and {} of {} filters, {}; wait until all voters or half of the filters "
-      "run without it",
-      peers.get_roster().get_name(node), remaining.voter_count, peers.get_voters().size(), remaining.filter_count,
-      peers.get_filters().size(), kNoInsertQuorumText);
-}
-
-std::string describe_quorum_loss(const PeerTable& peers, NodeId node, const NodeSet& stopping_nodes) {
-  const NodeCounts remaining = peers.count_nodes([&](NodeId other) {
-    return other != node && !stopping_nodes.test(other) && peers.is_reachable(other) &&
-           !peers.get_peer(other).summary.is_draining;
-  });
-  const Quorums quorums = peers.get_quorums();
-  if (quorums.is_activation_quorum(remaining)) return {};
-  return fmt::format(
-      "only {} of {} voters and {} of {} filters remain in service; while the others are stopped, {}. "
-      "Keep all voters, or two voters and most filters, running",
-      remaining.voter_count, peers.get_voters().size(), remaining.filter_count, peers.get_filters().size(),
-      quorums.is_insert_quorum(remaining) ? "rule changes fail" : "new flows get no session and rule changes fail");
+  return check_stop(leaving_node, remaining_nodes, peers.count_nodes([](NodeId /*node*/) { return true; }));
 }
 
 }  // namespace seawall::replication

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <nlohmann/json.hpp>
 
 namespace seawall {
 namespace {
@@ -31,19 +30,19 @@ TEST(UpgradePlanTest, SkippedNodeKeepsItsPreviousBuildAndGetsItsInitialBuildOnRe
   EXPECT_FALSE(plan.steps[1].is_due());
   EXPECT_TRUE(make_rollback_plan(plan, "install a").steps[0].is_due());
 
-  reconcile_plan(plan, nlohmann::json::parse(R"([{"name": "filter-1", "build": "b"}])"));
+  reconcile_plan(plan, {{.name = "filter-1", .build = "b"}});
   EXPECT_TRUE(plan.steps[1].is_due());
   EXPECT_EQ(plan.steps[1].previous_build, "a");
   EXPECT_EQ(plan.steps[1].initial_build, "b");
 }
 
 /// Returns the status of filter-1, filter-2 and so on, with one build for each character of `builds`.
-nlohmann::json make_nodes(std::string_view builds) {
-  auto nodes = nlohmann::json::array();
+NodeStatuses make_nodes(std::string_view builds) {
+  NodeStatuses nodes;
   for (const char character : builds) {
     const std::string build(1, character);
     const std::string name = "filter-" + std::to_string(nodes.size() + 1);
-    nodes.push_back({{"name", name}, {"role", "filter"}, {"binary", "/" + build}, {"build", build}});
+    nodes.push_back({.name = name, .binary = "/" + build, .build = build});
   }
   return nodes;
 }

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "replication/model/timing.h"
@@ -145,10 +144,12 @@ TEST_F(SilentRouterTest, HoldOutlastsACrashOfTheOnlyWitnessOfAFilter) {
   expect_lasting_hold();
 }
 
-/// A known issue of the README.
-TEST_F(SilentRouterTest, SessionsExpireWhileARouterIsOffAndAFilterIsStopped) {
+/// A limit of docs/promises.md: the members see the same as in FilterThatRestartsWhileCutOffHoldsExpiry.
+TEST_F(SilentRouterTest, StoppedFilterHoldsExpiryUntilItReturns) {
   stop_node(kFilter);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_for_expiry()), "wait_for_expiry");
+  expect_lasting_hold();
+  start_node(kFilter);
+  EXPECT_TRUE(wait_for_expiry());
 }
 
 TEST_F(SilentRouterTest, SessionsExpireWhileARouterIsOffAndATrackerIsStopped) {

@@ -1,4 +1,4 @@
-// A granted stop can leave no insert or activation quorum. The results of requests must name that cause.
+// A drained node that is killed can leave no activation quorum. The results of requests must name that cause.
 
 #include <gmock/gmock.h>
 
@@ -9,15 +9,13 @@ namespace {
 
 using testing::HasSubstr;
 
-/// Returns the message of the drain's result.
-std::string stop_node(TestCluster& cluster, NodeId id) {
+void drain_and_kill_node(TestCluster& cluster, NodeId id) {
   const RequestResult result = cluster.run_request(
       id, [](Replica& replica, RequestId request, Instant now) { replica.start_drain(request, false, now); });
   EXPECT_EQ(result.outcome, RequestOutcome::kSucceeded);
   cluster.run_request(id, &Replica::finish_drain);
   cluster.kill_node(id);
   cluster.run_for(2s);
-  return result.message;
 }
 
 RequestResult run_edit(TestCluster& cluster, NodeId id) {
@@ -26,15 +24,14 @@ RequestResult run_edit(TestCluster& cluster, NodeId id) {
   });
 }
 
-TEST(QuorumMessage, StopNamesTheQuorumsThatItBreaks) {
+TEST(QuorumMessage, RefusedStopNamesTheRemainingNodes) {
   TestCluster cluster(3, 4);
   cluster.start_all();
-  EXPECT_EQ(stop_node(cluster, 2), "");
-  EXPECT_EQ(stop_node(cluster, 3), "");
-  EXPECT_THAT(stop_node(cluster, 4),
-              HasSubstr("2 of 3 voters and 2 of 4 filters remain in service; while the others are stopped, rule"));
-  EXPECT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
-  EXPECT_THAT(stop_node(cluster, 5), HasSubstr("while the others are stopped, new flows get no session"));
+  for (const NodeId id : {2, 3}) drain_and_kill_node(cluster, id);
+  const RequestResult result =
+      cluster.run_request(4, [](Replica& replica, RequestId id, Instant now) { replica.start_stop(id, false, now); });
+  EXPECT_EQ(result.outcome, RequestOutcome::kRefused);
+  EXPECT_THAT(result.message, HasSubstr("2 of 3 voters and 2 of 4 filters, too few to change the rules"));
 }
 
 TEST(QuorumMessage, FailedEditNamesTheStoppedNodes) {
@@ -43,8 +40,8 @@ TEST(QuorumMessage, FailedEditNamesTheStoppedNodes) {
     TestCluster cluster(3, 2);
     cluster.start_all();
     const auto voter = static_cast<NodeId>((cluster.get_primary() + (stops_primary ? 0 : 1)) % 3);
-    stop_node(cluster, 3);
-    EXPECT_THAT(stop_node(cluster, voter), HasSubstr("rule changes fail"));
+    drain_and_kill_node(cluster, 3);
+    drain_and_kill_node(cluster, voter);
     const std::string remedy = "or most filters, to store it; start or reconnect node-" + std::to_string(voter);
     EXPECT_THAT(run_edit(cluster, cluster.get_primary()).message, HasSubstr(remedy + ", node-3, or check"));
     EXPECT_THAT(run_edit(cluster, 4).message, HasSubstr(remedy + ", or check"));
@@ -56,7 +53,7 @@ TEST(QuorumMessage, FailedEditNamesTheStoppedNodes) {
 TEST(QuorumMessage, EditThatANewPrimaryCannotAcceptNamesTheMissingNodes) {
   TestCluster cluster(3, 2);
   cluster.start_all();
-  stop_node(cluster, 3);
+  drain_and_kill_node(cluster, 3);
   cluster.kill_node(cluster.get_primary());
   cluster.run_for(2s);
   EXPECT_THAT(run_edit(cluster, cluster.get_primary()).message,

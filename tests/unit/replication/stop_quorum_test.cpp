@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/unit/replication/test_cluster.h"
 
@@ -17,17 +16,31 @@ class StopQuorumTest : public testing::Test {
     cluster.run_for(1s);
   }
   bool request_stop(NodeId id) { return cluster.run_request(id, start_stop).outcome == RequestOutcome::kSucceeded; }
+  /// Ends the process if its stop is granted.
+  bool try_stop(NodeId id) {
+    if (!request_stop(id)) return false;
+    cluster.run_request(id, &Replica::finish_drain);
+    cluster.kill_node(id);
+    return true;
+  }
+  void restart_with_filters(size_t filter_count) {
+    cluster.nodes.clear();
+    cluster.options.roster = TestCluster(3, filter_count).options.roster;
+    SetUp();
+  }
+  /// Both quorums then need each of the filters 3 to 5.
+  void stop_a_voter_and_two_of_five_filters() {
+    restart_with_filters(5);
+    for (const NodeId id : {2, 6, 7}) ASSERT_TRUE(try_stop(id));
+    ASSERT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
+  }
 
   /// Voters 0 to 2, filters 3 to 5.
   TestCluster cluster{3, 3};
 };
 
 TEST_F(StopQuorumTest, GrantedDrainsKeepTheInsertQuorum) {
-  for (const NodeId id : {3, 4, 2}) {
-    if (!request_stop(id)) continue;
-    cluster.run_request(id, &Replica::finish_drain);
-    cluster.kill_node(id);
-  }
+  for (const NodeId id : {3, 4, 2}) try_stop(id);
   cluster.run_for(1s);
   EXPECT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
   ASSERT_EQ(cluster.nodes.size(), 4);
@@ -55,20 +68,49 @@ TEST_F(StopQuorumTest, GrantedStopCountsAtTheNextPrimaryUntilItIsCancelled) {
   EXPECT_TRUE(request_stop(4));
 }
 
-/// A known issue of the README.
 TEST_F(StopQuorumTest, GrantedStopsKeepTheActivationQuorum) {
-  cluster.nodes.clear();
-  cluster.options.roster = TestCluster(3, 2).options.roster;
-  cluster.start_all();
-  for (const NodeId id : {3, 2}) {
-    if (!request_stop(id)) continue;
-    cluster.run_request(id, &Replica::finish_drain);
-    cluster.kill_node(id);
-  }
+  restart_with_filters(2);
+  for (const NodeId id : {3, 2}) try_stop(id);
   const RequestResult result = cluster.run_request(0, [](Replica& replica, RequestId id, Instant now) {
     replica.edit_rules(id, std::make_shared<const Bytes>(1, 1), now);
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.outcome, RequestOutcome::kSucceeded), "result.outcome");
+  EXPECT_EQ(result.outcome, RequestOutcome::kSucceeded);
+}
+
+TEST_F(StopQuorumTest, StopThatBeginsDuringAFilterRestartKeepsTheInsertQuorum) {
+  stop_a_voter_and_two_of_five_filters();
+  cluster.kill_node(4);
+  try_stop(5);
+  cluster.start_node(4);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
+}
+
+TEST_F(StopQuorumTest, RefusedStopStaysRefusedWhileAnotherFilterRestarts) {
+  stop_a_voter_and_two_of_five_filters();
+  ASSERT_FALSE(try_stop(5));
+  cluster.kill_node(4);
+  EXPECT_FALSE(try_stop(5));
+  cluster.start_node(4);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
+}
+
+TEST_F(StopQuorumTest, RefusedStopIsGrantedOnceTheQuorumExistsWithoutTheNode) {
+  stop_a_voter_and_two_of_five_filters();
+  ASSERT_FALSE(try_stop(5));
+  cluster.start_node(6);
+  cluster.run_for(3s);
+  EXPECT_TRUE(try_stop(5));
+}
+
+TEST_F(StopQuorumTest, ProcessThatHasNeverBeenCurrentStopsWithoutAQuorum) {
+  stop_a_voter_and_two_of_five_filters();
+  cluster.kill_node(4);
+  cluster.options.max_sessions = 1;  // Below the cluster's, so the node does not load the table.
+  cluster.start_node(6);
+  cluster.run_for(1s);
+  EXPECT_TRUE(request_stop(6));
 }
 
 }  // namespace

@@ -1,12 +1,10 @@
-"""The monitor port and the trackers' health."""
+"""What the monitor port reveals."""
 
-import time
 import urllib.request
 from pathlib import Path
 
-from filter_router import build_udp
 from local_cluster import LocalCluster, wait_until
-from probe_network import CLIENT, SERVER, SERVER_PORT, SYN, Network, build_tcp_packet
+from probe_network import SYN, Network, build_tcp_packet
 from test_rules import write_rules
 
 
@@ -31,22 +29,3 @@ def test_the_monitor_port_shows_no_address_of_a_blocked_client(cluster: LocalClu
 
     assert pages.count(client) == 0
     assert f"timed-block-{client}" in cluster.get_nodes()["filter-1"]["counters"]["rule_matches"]
-
-
-def test_a_drain_after_a_burst_of_joins_withdraws_no_other_tracker(cluster: LocalCluster, connect_router) -> None:
-    join_count = 300
-    connect_router(cluster)
-    network = Network(cluster)
-    trackers = [node for node in cluster.get_nodes().values() if node["role"] == "tracker"]
-    for port in range(40000, 40000 + join_count):
-        tracker = trackers[port % len(trackers)]
-        for payload in (b"data-1", b"data-2", b"data-3"):
-            network.send_packet(tracker, build_udp(CLIENT, port, SERVER, SERVER_PORT, payload))
-            network.send_packet(tracker, build_udp(SERVER, SERVER_PORT, CLIENT, port, payload.upper()))
-    wait_until(lambda: cluster.get_nodes()["filter-1"]["session_count"] >= join_count // 2)
-    time.sleep(1)  # Between kResponseTimeout (400 ms) and SummaryLog::kRetention (3 s).
-    cluster.run("drain", "tracker-1")
-
-    deadline = time.monotonic() + 3
-    while time.monotonic() < deadline:
-        assert not any(node["is_mirror_silent"] for node in cluster.get_nodes().values())

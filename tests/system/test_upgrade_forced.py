@@ -58,3 +58,14 @@ def test_a_filter_of_the_insert_quorum_returns_if_its_replacement_fails_before_i
 
     arguments = ("--force", "--skip", "tracker-3", "--skip", "filter-3")
     interrupt_upgrade(cluster, disconnect_replacement, *arguments, "--restart-command", f"touch '{marker}'; sleep 300")
+
+
+def test_an_unforced_upgrade_refuses_a_voter_that_the_quorum_needs_before_it_drains(create_cluster) -> None:
+    cluster = create_cluster("--filters", 4).start()
+    for name in ("filter-3", "filter-4"):
+        pause_process(cluster.get_nodes()[name]["pid"])  # `up` continues them when it stops.
+    arguments = ("--skip", "filter-3", "--skip", "filter-4", "--settle", 0)
+    error = cluster.run("upgrade", *arguments, expected_exit_code=1).stderr
+    assert "2 of 3 voters and 2 of 4 filters, too few to change the rules" in error
+    voters = [node for node in cluster.get_nodes().values() if node.get("is_voter")]
+    assert [(node["state"], node["is_stop_pending"]) for node in voters] == [("ready", False)] * 3
