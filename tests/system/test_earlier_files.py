@@ -1,12 +1,14 @@
-"""This build opens the files that the builds of commits a0f182e and 1fad856 wrote. They must never be regenerated.
+"""This build opens the files that the builds of commits a0f182e, 1fad856 and 6a3d1eb wrote. Never regenerate them.
 
 Each fixture is the directory of a stopped loopback cluster. Of its secrets it has only the key, on which the images'
 digests depend. It began with two trackers and filter-1. The operator added filter-2, pushed rule set 2, added a server,
 imported sessions, bypassed filter-2, and started an upgrade whose restart command failed.
 tests/unit/storage/earlier_history_test.cpp reads its history, which a running tracker would delete for its age.
-In that of 1fad856, only the path of the program in run/upgrade.json was edited.
+That of 6a3d1eb also has a server's mode, a shared address, an attack, a rotated key and the marker of a crash. It lacks
+admission/hints, which is valid for 10 s. Only the program's path in run/upgrade.json and the boot id were edited.
 """
 
+import json
 import shutil
 import tomllib
 from collections.abc import Callable
@@ -17,11 +19,11 @@ import pytest
 from local_cluster import REPOSITORY, LocalCluster, wait_until
 from probe_network import Network
 
-RELEASED_FIXTURE = REPOSITORY / "tests/fixtures/commit-1fad856"
+FIXTURES = [REPOSITORY / f"tests/fixtures/commit-{commit}" for commit in ("a0f182e", "1fad856", "6a3d1eb")]
 NEXT_HOP = ("127.0.0.1", 9401)
 
 
-@pytest.fixture(params=[REPOSITORY / "tests/fixtures/commit-a0f182e", RELEASED_FIXTURE], ids=lambda path: path.name)
+@pytest.fixture(params=FIXTURES, ids=lambda path: path.name)
 def fixture_directory(request: pytest.FixtureRequest) -> Path:
     return Path(request.param)
 
@@ -43,13 +45,16 @@ def select_keys(actual: Any, expected: Any) -> Any:
     return actual
 
 
+def sort_sessions(text: str) -> list[str]:
+    return sorted(line for line in text.splitlines() if line not in ("# start of sessions", "# end of sessions"))
+
+
 def export_sessions(cluster: LocalCluster) -> list[str]:
-    lines = cluster.run("sessions", "export").stdout.splitlines()
-    return sorted(line for line in lines if line not in ("# start of sessions", "# end of sessions"))
+    return sort_sessions(cluster.run("sessions", "export").stdout)
 
 
 def read_earlier_sessions(fixture_directory: Path) -> list[str]:
-    return sorted((fixture_directory / "sessions.csv").read_text().splitlines())
+    return sort_sessions((fixture_directory / "sessions.csv").read_text())
 
 
 def test_images_restore_every_session(earlier_cluster: LocalCluster, fixture_directory: Path) -> None:
@@ -66,8 +71,8 @@ def test_stored_rules_keep_their_content_and_history(earlier_cluster: LocalClust
     shown = earlier_cluster.run("rules", "show").stdout.replace("# weak_", "weak_")  # Derived limits are comments.
     assert select_keys(tomllib.loads(shown), expected) == expected
     earlier_cluster.run("rules", "check", fixture_directory / "shown-rules.toml")
-    # The other fixture has no rules.toml, and a weak quota that the parser has lowered since release 0.1.0.
-    if fixture_directory == RELEASED_FIXTURE:
+    # The first fixture has no rules.toml, and a weak quota that the parser has lowered since.
+    if fixture_directory != FIXTURES[0]:
         assert earlier_cluster.run_json("rules", "diff", fixture_directory / "shown-rules.toml")["changes"] == []
         earlier_cluster.run("rules", "check", fixture_directory / "site/rules.toml")
 
@@ -78,9 +83,9 @@ def test_stored_rules_keep_their_content_and_history(earlier_cluster: LocalClust
         (1, "rules.toml"),
     ]
     earlier_cluster.run("rules", "rollback", 2)
-    assert [server["name"] for server in tomllib.loads(earlier_cluster.run("rules", "show").stdout)["server"]] == [
-        "eu-1"
-    ]
+    names = [server["name"] for server in tomllib.loads(earlier_cluster.run("rules", "show").stdout)["server"]]
+    # Only a change log records that eu-2 is an edit, which a rollback keeps.
+    assert names == (["eu-1", "eu-2"] if "edited" in expected else ["eu-1"])
 
 
 def test_roster_keeps_the_added_node(earlier_cluster: LocalCluster) -> None:
@@ -103,3 +108,14 @@ def test_bypass_and_the_unfinished_upgrade_continue(earlier_cluster: LocalCluste
 def test_session_file_is_imported(cluster: LocalCluster, fixture_directory: Path) -> None:
     cluster.run("sessions", "import", fixture_directory / "sessions.csv")
     assert export_sessions(cluster) == read_earlier_sessions(fixture_directory)
+
+
+@pytest.mark.parametrize("fixture_directory", FIXTURES[2:], ids=lambda path: path.name)
+def test_attacks_and_markers_are_read(earlier_cluster: LocalCluster, fixture_directory: Path) -> None:
+    earlier_cluster.start()
+    expected = json.loads((fixture_directory / "attacks.json").read_text())["attacks"]
+    assert len(expected) == 1
+    assert select_keys(earlier_cluster.run_json("attacks")["attacks"], expected) == expected
+    assert earlier_cluster.get_nodes()["filter-1"]["counters"]["consecutive_crashes"] == 1
+    for name, log in earlier_cluster.read_logs().items():
+        assert f"data/{name}/" not in log, "a file was refused or ignored"

@@ -12,7 +12,7 @@ using testing::Field;
 
 // tests/system/test_earlier_files.py describes the fixture.
 void expect_earlier_history(const std::string& commit, const std::string& name, uint64_t cluster_id,
-                            WallTime import_time, Duration session_duration) {
+                            WallTime import_time, Duration session_duration, uint16_t server_port = 27015) {
   simulation::MemoryFileSystem disk;
   disk.append_to_file(
       name, 0, to_byte_view(read_file("tests/fixtures/commit-" + commit + "/site/data/tracker-1/history/" + name)));
@@ -26,7 +26,8 @@ void expect_earlier_history(const std::string& commit, const std::string& name, 
   const auto expired =
       std::ranges::find_if(records, [](const SessionRecord& record) { return record.end.has_value(); });
   ASSERT_NE(expired, records.end());
-  EXPECT_EQ(expired->entry.key, (SessionKey{parse_address("192.0.2.3"), parse_address("198.51.100.10"), 50000, 27015}));
+  EXPECT_EQ(expired->entry.key,
+            (SessionKey{parse_address("192.0.2.3"), parse_address("198.51.100.10"), 50000, server_port}));
   EXPECT_EQ(expired->entry.value.proof, ProofLevel::kStrong);
   EXPECT_EQ(expired->start, import_time);
   EXPECT_EQ(expired->end, import_time + session_duration);
@@ -37,9 +38,14 @@ TEST(EarlierHistory, HasTheSessionsAndEventsOfTheRun) {
                          WallTime{1'799'354'228'216ms}, 35'400ms);
 }
 
-TEST(EarlierHistory, HasTheSessionsAndEventsOfTheReleasedRun) {
+TEST(EarlierHistory, HasTheSessionsAndEventsOfCommit1fad856) {
   expect_earlier_history("1fad856", "sessions-0000000001-1799395922694", 0x0152884b105d9302,
                          WallTime{1'799'395'923'602ms}, 35'404ms);
+}
+
+TEST(EarlierHistory, HasTheSessionsAndEventsOfCommit6a3d1eb) {
+  expect_earlier_history("6a3d1eb", "sessions-0000000001-1799525534795", 0x1bcaa8b7df8645d5,
+                         WallTime{1'799'525'535'403ms}, 35'276ms, 5000);
 }
 
 }  // namespace
