@@ -145,7 +145,7 @@ class RandomEpisodes(FaultInjector):
         self.expect_result(future.result())
 
     def rotate_secrets(self) -> None:
-        """Rotates the secrets, restarts a node, and returns to the first secrets, which release 0.1.0 needs."""
+        """Rotates the secrets, restarts a node, and returns to the first secrets."""
         backup_directory, token = self.cluster.directory / "backup", self.cluster.read_secret("admin.token")
         shutil.copytree(self.cluster.directory / "secrets", backup_directory / "secrets", dirs_exist_ok=True)
         self.expect_result(self.cluster.run_command("secrets", "rotate"))

@@ -1,4 +1,4 @@
-"""Compound faults in a fixed order. Each broke a promise in release 0.1.0; the seed only chooses the nodes."""
+"""Compound faults in a fixed order. Each broke a promise in commit 1fad856; the seed only chooses the nodes."""
 
 import signal
 import time

@@ -151,7 +151,7 @@ def test_divert_without_create_bypasses_no_filter_after_an_edit(site: RoutedSite
 
 
 def test_divert_deletes_an_earlier_rule_with_an_altname(site: RoutedSite) -> None:
-    # Release 0.1.0 adds this rule with uplink_interface=wan. protected_prefixes no longer has its prefix.
+    # Commit 1fad856 adds this rule with uplink_interface=wan. protected_prefixes no longer has its prefix.
     site.router.run_script("""
         ip link property add dev uplink altname wan
         ip rule add priority 1000 iif wan to 100.64.0.0/24 lookup 100""")

@@ -1,4 +1,4 @@
-"""The first `rules rollback` after an upgrade from release 0.1.0."""
+"""The first `rules rollback` after an upgrade from commit 1fad856."""
 
 import shutil
 import tomllib

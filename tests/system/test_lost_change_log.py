@@ -1,4 +1,4 @@
-"""Pushes and rollbacks of rule sets that were stored without their change log, as release 0.1.0 stores them."""
+"""Pushes and rollbacks of rule sets that were stored without their change log, as commit 1fad856 stores them."""
 
 import re
 from collections.abc import Callable

@@ -29,7 +29,7 @@ void require_return_paths(const ClusterDirectory& directory, const ClusterConfig
   for (const nlohmann::json& node : status.at("nodes")) {
     if (!node.contains("counters") || node.at("counters").contains("routers_without_next_hop")) continue;
     throw Error(
-        "{} runs release 0.1.0, which cannot restart with next_hop in a [[router]] table; start those lines of "
+        "{} runs commit 6a3d1eb, which cannot restart with next_hop in a [[router]] table; start those lines of "
         "cluster.toml with \"{}\", here and on every machine",
         node.at("name").get<std::string>(), kNewKeyPrefix);
   }

@@ -157,7 +157,7 @@ json merge_sessions(std::span<const json> replies) {
   std::map<json, std::vector<json>> records_by_tuple;
   std::vector<std::vector<Period>> gaps_by_tracker;
   for (const json& reply : replies) {
-    // A tracker of release 0.1.0 does not name its gaps, and a truncated reply omits ends.
+    // A truncated reply omits ends.
     if (reply.contains("gaps") && !is_truncated(reply)) {
       // A reply also omits the ends before its `since`.
       gaps_by_tracker.emplace_back(list_gaps(reply)).push_back({0, reply.value("since", int64_t{0})});

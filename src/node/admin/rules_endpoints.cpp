@@ -96,7 +96,7 @@ Operation read_rollback(AdminApi& api, const HttpRequest& request, json& reply) 
   if (!version || is_repeated) push.undone_policy_version = log.policy_version;
   if (!version && !is_repeated) {
     version = find_previous_policy(api, log, push.server_choice);
-    // Without a record, policy_version may be an edit. Release 0.1.0 undoes one only if it is the newest change.
+    // Without a record, policy_version may be an edit. Commit 1fad856 undoes one only if it is the newest change.
     if (!log.has_policy_record() && active.id.version > log.policy_version) {
       throw HttpError(kHttpConflict, fmt::format("no record says whether version {} was a push or an edit; give a "
                                                  "version from `seawall rules history`",

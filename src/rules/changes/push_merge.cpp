@@ -222,7 +222,7 @@ void add_unrecorded_edit_hazard(std::string_view verb, std::span<const Server> s
   ItemCounter counter;
   for (const Server& server : servers) counter.add_item(server);
   counter.append_note(
-      fmt::format("{} servers whose edits release 0.1.0 did not record (`--servers keep` leaves them as they are)",
+      fmt::format("{} servers whose edits commit 1fad856 did not record (`--servers keep` leaves them as they are)",
                   verb),
       hazards);
 }
@@ -251,7 +251,7 @@ Spec merge_push(Spec current, const ChangeLog& log, Spec file, const Push& push,
     const bool may_remove_servers = !log.has_unknown_origins || !may_predate_unrecorded_edits(log, push);
     if (is_outdated_copy(log, push) && !file.servers.empty()) {
       notes.emplace_back(
-          "The file is a copy that may lack edits made under release 0.1.0. To change its servers without "
+          "The file is a copy that may lack edits made under commit 1fad856. To change its servers without "
           "`--confirm`, or to remove them, continue from a new `seawall rules show`");
     }
     const bool is_mark_temporary = !may_remove_servers && keeps_unrecorded_edit_checks(log, push, file_version);

@@ -19,7 +19,7 @@ namespace seawall::rules {
 /// Appends to `notes` where the result differs from the file, and what it removes.
 Spec merge_push(Spec current, const ChangeLog& log, Spec file, const Push& push, std::vector<std::string>& notes);
 
-/// Returns whether the file or the restored version of `push` may lack edits that release 0.1.0 made.
+/// Returns whether the file or the restored version of `push` may lack edits that commit 1fad856 made.
 bool may_lack_unrecorded_edits(const ChangeLog& log, const Push& push);
 /// Sets ChangeLog::has_unknown_origins and was_copy_pushed of `log` to their values after `push`.
 void update_unknown_origins(const Push& push, const ChangeLog& restored_log, ChangeLog& log);

@@ -276,7 +276,7 @@ void read_origins(const TomlTable& table, Spec& spec) {
   }
 }
 
-/// Returns whether the file states exactly the limits of format 1, as `rules show` of release 0.1.0 prints them.
+/// Returns whether the file states exactly the limits of format 1, as `rules show` of commit 1fad856 prints them.
 bool is_format1_copy(const TomlTable& root) {
   const auto has_format1_fields = [](const TomlTable& table, const auto& fields) {
     return std::ranges::all_of(

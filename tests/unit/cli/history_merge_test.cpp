@@ -142,13 +142,13 @@ TEST(HistoryMerge, ListsEachOfTwoPeriodsWithinTheAllowedClockSkewOnce) {
 
 TEST(HistoryMerge, RemovesABlockOnlyIfATrackerWithSessionsWouldHaveListedIt) {
   const json block{{"server", "all"}, {"description", "d"}, {"start", 5000}, {"end", 6000}};
-  for (const auto& [patch, is_kept] :
-       std::vector<std::pair<json, bool>>{{json::object(), false},
-                                          {json::parse(R"({"gaps": [{"start": 4000, "end": 5500}]})"), false},
-                                          {json::parse(R"({"gaps": [{"start": 4000, "end": 7000}]})"), true},
-                                          {json::parse(R"({"causes": null})"), true},  // Release 0.1.0 lists no causes.
-                                          {json::parse(R"({"sessions": []})"), true},
-                                          {json{{"causes", json::array({block})}}, true}}) {
+  for (const auto& [patch, is_kept] : std::vector<std::pair<json, bool>>{
+           {json::object(), false},
+           {json::parse(R"({"gaps": [{"start": 4000, "end": 5500}]})"), false},
+           {json::parse(R"({"gaps": [{"start": 4000, "end": 7000}]})"), true},
+           {json::parse(R"({"causes": null})"), true},  // Commit 1fad856 lists no causes.
+           {json::parse(R"({"sessions": []})"), true},
+           {json{{"causes", json::array({block})}}, true}}) {
     std::array replies{make_reply("a", {}), make_reply("b", std::vector<json>(1, make_session("expired", 100, 500)))};
     replies[0]["causes"].emplace_back(block)["assumes_no_session"] = true;
     replies[1]["causes"] = json::array();

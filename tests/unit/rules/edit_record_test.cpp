@@ -170,7 +170,7 @@ TEST_F(EditRecordTest, ServerThatAPushRemovedCanReturnInItsFirstForm) {
 }
 
 TEST_F(EditRecordTest, UnrecordedServerSurvivesAPushOfAllServers) {
-  editor = RuleEditor(make_spec(2, {alice, bob}), {});  // Release 0.1.0 added bob.
+  editor = RuleEditor(make_spec(2, {alice, bob}), {});  // Commit 1fad856 added bob.
   ASSERT_EQ(push_copy(get_servers()), "");
   ASSERT_EQ(push_servers({alice}), "");
   EXPECT_THAT(get_servers(), ElementsAre(alice, bob));
@@ -240,7 +240,7 @@ TEST_F(EditRecordTest, UndoneRollbackToAnUnrecordedVersionMarksNoServer) {
 TEST_F(EditRecordTest, UnrecordedServerSurvivesARollbackToKnownOrigins) {
   start_cluster({alice});
   const Push rollback = make_rollback();
-  editor = RuleEditor(make_spec(3, {alice, bob}), {});  // After a downgrade, release 0.1.0 added bob.
+  editor = RuleEditor(make_spec(3, {alice, bob}), {});  // After a downgrade, commit 1fad856 added bob.
   ASSERT_EQ(push_copy(get_servers()), "");
   ASSERT_EQ(apply_operation(rollback).error, "");
   ASSERT_EQ(push_servers({alice}), "");
@@ -261,7 +261,7 @@ TEST_F(EditRecordTest, CopyWithKnownOriginsUndoesNoLaterUnrecordedEdit) {
 }
 
 TEST_F(EditRecordTest, UnrecordedServerSurvivesARestore) {
-  // Release 0.1.0 added bob, and prints no `[edited]` table.
+  // Commit 1fad856 added bob, and prints no `[edited]` table.
   editor = RuleEditor(parse_rules(format_rules(make_spec(2, {alice, bob})), "backup"), {});
   editor.record_initial_file();
   ASSERT_EQ(push_servers({alice}), "");
@@ -446,7 +446,7 @@ TEST_F(EditRecordTest, UndoneRollbackEndsTheRecordThatItRestored) {
 
 TEST_F(EditRecordTest, RollbackPastAPushThatKeptTheServersKeepsEdits) {
   const Server carol = make_server(3, "carol", 1);
-  editor = RuleEditor(make_spec(3, {alice}), {});  // Release 0.1.0 added alice.
+  editor = RuleEditor(make_spec(3, {alice}), {});  // Commit 1fad856 added alice.
   const Push rollback = make_rollback();
   ASSERT_EQ(push_copy({alice, bob, carol}), "");
   ASSERT_EQ(apply_operation(Push{encode(make_spec(5, {})), ServerChoice::kKeep}).error, "");
@@ -476,7 +476,7 @@ TEST_F(EditRecordTest, CopyFromBeforeAFirstDowngradeUndoesNoUnrecordedEdit) {
 
 TEST_F(EditRecordTest, FirstAttemptOfAnEditSurvivesAChangeWithoutALog) {
   const ChangeRequest request{.id = 1, .known_version = 1, .operation = ServerEdit{.added_servers = {alice}}};
-  editor = RuleEditor(make_spec(2, {bob}), {});  // An edit at a node of release 0.1.0 overtakes the request.
+  editor = RuleEditor(make_spec(2, {bob}), {});  // An edit at a node of commit 1fad856 overtakes the request.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(editor.apply_request(request, 0).error, ""), "older than the record");
 }
 

@@ -306,7 +306,7 @@ TEST(PushMerge, NoOlderVersionUndoesAnUnrecordedEditUnconfirmed) {
         // A rollback to version 5 may undo the last change entirely, and version 1 is shown as a plain file.
         const RuleEditor& older = released_versions[kind == 4 ? random() % 4 : 1 + random() % 4];
         Push push = kind == 4 ? make_rollback(older) : make_copy_push(older.get_spec(), before.version + 1);
-        if (kind == 6) push.unrecorded_version = 0;  // Release 0.1.0 printed the copy.
+        if (kind == 6) push.unrecorded_version = 0;  // Commit 1fad856 printed the copy.
         const RuleEditor previous = editor;
         apply_change(editor, push);
         ASSERT_TRUE(list_missing_servers(before.servers, editor.get_spec()).empty());
@@ -318,7 +318,7 @@ TEST(PushMerge, NoOlderVersionUndoesAnUnrecordedEditUnconfirmed) {
   }
 }
 
-// Release 0.1.0 added the server with index 3 in version 4. No later change removes it on purpose.
+// Commit 1fad856 added the server with index 3 in version 4. No later change removes it on purpose.
 TEST(PushMerge, UnrecordedServerSurvivesAnySequenceOfPushesAndRollbacks) {
   for (unsigned seed = 0; seed < 300; ++seed) {
     std::mt19937 random(seed);
@@ -335,7 +335,7 @@ TEST(PushMerge, UnrecordedServerSurvivesAnySequenceOfPushesAndRollbacks) {
       const uint64_t version = editor.get_spec().version + 1;
       const uint32_t kind = random() % 7;
       Push push = kind < 3 ? make_rollback(earlier) : make_copy_push(earlier.get_spec(), version);
-      if (kind == 3 || kind == 4) {  // A copy that release 0.1.0 printed, or a file that is no copy.
+      if (kind == 3 || kind == 4) {  // A copy that commit 1fad856 printed, or a file that is no copy.
         spec.version = version;
         spec.servers = make_servers({{random() % 3, 0}});
         push = {.encoded_spec = encode(spec), .has_unknown_origins = kind == 3};

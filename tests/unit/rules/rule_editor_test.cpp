@@ -319,7 +319,7 @@ TEST_F(RuleEditorTest, PushKeepsAnAddedServerAfterAChangeAtANodeOfFormat1) {
   Spec changed = get_spec();
   ++changed.version;
   ASSERT_EQ(decode_header(encode(changed)).format, 1);
-  editor = RuleEditor(decode(encode(changed)), {});  // Release 0.1.0 pushes the whole set without the change log.
+  editor = RuleEditor(decode(encode(changed)), {});  // Commit 1fad856 pushes the whole set without the change log.
   const ChangeResult result = push_spec(make_spec(5));
   ASSERT_EQ(result.status, kApplied);
   EXPECT_EQ(result.server_count, 1);
@@ -418,7 +418,7 @@ TEST_F(RuleEditorTest, EditOfAServerOfTheFileSurvivesTheLossOfTheChangeLog) {
   const Server edited = make_server(1, "udp/2");
   put_server(edited);
   apply_operation(ServerEdit{.removed_servers = {"192.0.2.2"}});
-  editor = RuleEditor(decode(encode(get_spec())), {});  // As release 0.1.0 stores it.
+  editor = RuleEditor(decode(encode(get_spec())), {});  // As commit 1fad856 stores it.
   const RuleEditor upgraded = editor;
   file.version = 5;
   EXPECT_THAT(push_spec(file).error, HasSubstr("--servers keep"));

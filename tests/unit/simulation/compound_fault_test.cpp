@@ -1,4 +1,4 @@
-// Compound faults that each broke a promise in release 0.1.0, on 3 voters and 4 filters.
+// Compound faults that each broke a promise in commit 1fad856, on 3 voters and 4 filters.
 #include <gtest/gtest.h>
 
 #include <thread>

@@ -8,7 +8,7 @@
 namespace seawall::simulation {
 namespace {
 
-// An image's records are peer messages, so this file of release 0.1.0 also pins their encoding. Never regenerate it.
+// An image's records are peer messages, so this file of commit 1fad856 also pins their encoding. Never regenerate it.
 TEST(ImageFormat, VoterRestoresVersion1) {
   const Scenario scenario = make_site(1, 2, 1);
   World world(scenario, nullptr);

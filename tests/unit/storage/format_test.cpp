@@ -11,7 +11,7 @@ namespace {
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-/// Opens the files that release 0.1.0 wrote. They must never be regenerated.
+/// Opens the files that commit 1fad856 wrote. They must never be regenerated.
 class DiskFormatTest : public StorageTest {
  protected:
   DiskFormatTest() {
