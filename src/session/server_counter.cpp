@@ -8,7 +8,7 @@
 
 namespace seawall {
 
-inline ServerCounter::Cell& ServerCounter::find_cell(const Address& server, size_t server_hash) {
+inline ServerCounter::Cell& ServerCounter::Shard::find_cell(const Address& server, size_t server_hash) {
   for (size_t index = server_hash;; ++index) {
     Cell& cell = get_cell(index);
     if (cell.server == server || !cell.is_used) return cell;
@@ -17,11 +17,13 @@ inline ServerCounter::Cell& ServerCounter::find_cell(const Address& server, size
 
 inline void ServerCounter::apply_change(const Change& change) {
   const auto& [server, difference, server_hash] = change;
-  Cell& cell = find_cell(server, server_hash);
+  Shard& shard = get_shard(server_hash);
+  shard.reserve_cells(1);
+  Cell& cell = shard.find_cell(server, server_hash);
   if (!cell.is_used) {
     cell.server = server;
     cell.is_used = true;
-    ++used_count_;
+    ++shard.used_count;
   }
   auto* counts = std::ranges::lower_bound(cell.ports, difference.port_key, {}, &PortCounts::port_key);
   if (counts == cell.ports.end() || counts->port_key != difference.port_key) {
@@ -35,24 +37,26 @@ inline void ServerCounter::apply_change(const Change& change) {
 
 std::span<const PortCounts> ServerCounter::get_counts(const Address& server) {
   apply_changes();
-  return find_cell(server, hash_server(server)).ports;
+  const size_t server_hash = hash_server(server);
+  return get_shard(server_hash).find_cell(server, server_hash).ports;
 }
 
 void ServerCounter::merge(ServerCounter& other) {
   other.apply_changes();
-  // Growing while cells arrive in the order of their hashes would make long runs of used cells.
-  reserve_cells(other.used_count_ - std::min(other.used_count_, used_count_));
-  for (const Cell& cell : other.cells_) {
-    reserve_cells(1);
-    for (const PortCounts& added : cell.ports) apply_change({cell.server, added, hash_server(cell.server)});
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    const Shard& other_shard = other.shards_[index];
+    // Growing while cells arrive in the order of their hashes would make long runs of used cells.
+    shards_[index].reserve_cells(other_shard.used_count - std::min(other_shard.used_count, shards_[index].used_count));
+    for (const Cell& cell : other_shard.cells) {
+      for (const PortCounts& added : cell.ports) apply_change({cell.server, added, hash_server(cell.server)});
+    }
   }
 }
 
 void ServerCounter::apply_changes() {
-  reserve_cells(changes_.size());
   // A loop of its own, because other instructions between prefetches keep their page walks from overlapping.
   for (const Change& change : changes_) {
-    const Cell* cell = &get_cell(change.server_hash);
+    const Cell* cell = &get_shard(change.server_hash).get_cell(change.server_hash);
     prefetch_memory(cell);
     prefetch_memory(reinterpret_cast<const char*>(cell) + 64);
   }
@@ -60,11 +64,11 @@ void ServerCounter::apply_changes() {
   changes_.clear();
 }
 
-void ServerCounter::reserve_cells(size_t added_count) {
-  if (2 * (used_count_ + added_count) < cells_.size()) return;
-  std::erase_if(cells_, [](const Cell& cell) { return cell.ports.empty(); });
-  used_count_ = cells_.size();
-  for (Cell& cell : std::exchange(cells_, std::vector<Cell>(std::bit_ceil(3 * (used_count_ + added_count))))) {
+void ServerCounter::Shard::reserve_cells(size_t added_count) {
+  if (2 * (used_count + added_count) < cells.size()) return;
+  std::erase_if(cells, [](const Cell& cell) { return cell.ports.empty(); });
+  used_count = cells.size();
+  for (Cell& cell : std::exchange(cells, std::vector<Cell>(std::bit_ceil(3 * (used_count + added_count))))) {
     Cell& target = find_cell(cell.server, hash_server(cell.server));
     target = std::move(cell);
   }

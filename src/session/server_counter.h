@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/hash/hash.h>
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -35,6 +36,7 @@ class ServerCounter {
 
  private:
   static constexpr size_t kBatchSize = 64;
+  static constexpr unsigned kShardBitCount = 6;
   struct Change {
     Address server;
     PortCounts difference;  ///< Modulo 2^32.
@@ -46,17 +48,25 @@ class ServerCounter {
     absl::InlinedVector<PortCounts, 3> ports;
   };
 
+  /// The servers whose hashes have the same top bits. Each shard grows on its own, because rehashing all servers at
+  /// once would stall the table's writer for tens of milliseconds.
+  struct Shard {
+    Cell& get_cell(size_t index) { return cells[index & (cells.size() - 1)]; }
+    /// Returns the cell of `server`, or else the unused one that it would get.
+    Cell& find_cell(const Address& server, size_t server_hash);
+    /// Keeps over half of the cells unused after `added_count` more servers.
+    void reserve_cells(size_t added_count);
+
+    std::vector<Cell> cells = std::vector<Cell>(1);  ///< Linear probing; the size is a power of two.
+    size_t used_count = 0;
+  };
+
   static size_t hash_server(const Address& server) { return absl::Hash<Address>{}(server); }
-  Cell& get_cell(size_t index) { return cells_[index & (cells_.size() - 1)]; }
-  /// Returns the cell of `server`, or else the unused one that it would get.
-  Cell& find_cell(const Address& server, size_t server_hash);
-  /// Keeps over half of the cells unused after `added_count` more servers.
-  void reserve_cells(size_t added_count);
+  Shard& get_shard(size_t server_hash) { return shards_[server_hash >> (64 - kShardBitCount)]; }
   void apply_changes();
   void apply_change(const Change& change);
 
-  std::vector<Cell> cells_ = std::vector<Cell>(1);  ///< Linear probing; the size is a power of two.
-  size_t used_count_ = 0;
+  std::array<Shard, size_t{1} << kShardBitCount> shards_;
   std::vector<Change> changes_;
 };
 

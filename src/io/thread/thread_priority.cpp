@@ -42,6 +42,16 @@ NiceValues choose_nice_values() {
   return {initial, std::min(initial + 10, PRIO_MAX - 1)};
 }
 
+void change_affinity(pid_t thread_id, std::span<const unsigned> cores, bool are_allowed) {
+  cpu_set_t allowed;
+  if (sched_getaffinity(thread_id, sizeof(allowed), &allowed) != 0) return;  // The thread has ended.
+  for (const unsigned core : cores) {
+    CPU_CLR(core, &allowed);
+    if (are_allowed) CPU_SET(core, &allowed);
+  }
+  if (CPU_COUNT(&allowed) > 0) sched_setaffinity(thread_id, sizeof(allowed), &allowed);
+}
+
 }  // namespace
 
 void configure_thread(const char* name, ThreadPriority priority) {
@@ -76,13 +86,11 @@ void pin_thread(unsigned core) {
   }
 }
 
+void set_cores_allowed(std::span<const unsigned> cores, bool are_allowed) { change_affinity(0, cores, are_allowed); }
+
 void exclude_threads_from_cores(std::span<const unsigned> cores) {
   for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
-    const pid_t thread_id = std::stoi(task.path().filename());
-    cpu_set_t allowed;
-    if (sched_getaffinity(thread_id, sizeof(allowed), &allowed) != 0) continue;  // The thread has ended.
-    for (const unsigned core : cores) CPU_CLR(core, &allowed);
-    if (CPU_COUNT(&allowed) > 0) sched_setaffinity(thread_id, sizeof(allowed), &allowed);
+    change_affinity(std::stoi(task.path().filename()), cores, false);
   }
 }
 

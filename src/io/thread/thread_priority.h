@@ -25,6 +25,9 @@ std::vector<unsigned> list_allowed_cores();
 /// Restricts the calling thread to `core`. Throws an Error if the process may not use that core.
 void pin_thread(unsigned core);
 
+/// Adds `cores` to the affinity of the calling thread, or removes them unless it has no other core.
+void set_cores_allowed(std::span<const unsigned> cores, bool are_allowed);
+
 /// Removes `cores` from the affinity of each thread of the process that has another core, so not from pinned threads.
 void exclude_threads_from_cores(std::span<const unsigned> cores);
 

@@ -14,6 +14,7 @@
 #include "node/replica/stall_monitor.h"
 #include "node/replica/voter_check.h"
 #include "node/replica/warm_start.h"
+#include "node/replica/worker_core_sharing.h"
 #include "replication/model/timing.h"
 
 namespace seawall {
@@ -173,6 +174,7 @@ void ReplicaHost::run_loop(const std::stop_token& stop_token) {
   configure_thread("replication", ThreadPriority::kLoading);
   const HeapReservation heap(kReservedHeapSize);
   StallMonitor monitor(spdlog::should_log(spdlog::level::debug) ? kDebugStallMin : kLoggedStallMin, read_clock());
+  WorkerCoreSharing core_sharing(state_.get_node().cores);
   while (!stop_token.stop_requested()) {
     run_tasks();
     monitor.end_step("tasks", read_clock());
@@ -206,6 +208,9 @@ void ReplicaHost::run_loop(const std::stop_token& stop_token) {
     if (const auto stall = monitor.end_iteration()) {
       spdlog::log(stall->duration < kLoggedStallMin ? spdlog::level::debug : spdlog::level::info,
                   "an iteration of the replication thread took {}", stall->description);
+    }
+    if (has_served_ && state_.get_node().role == Role::kFilter) {
+      core_sharing.update_affinity(monitor.get_wait_time(), now);
     }
   }
   has_flush_failed_ = !flush_disk_image();

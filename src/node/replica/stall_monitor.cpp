@@ -39,14 +39,15 @@ std::optional<StallMonitor::Stall> StallMonitor::end_iteration() {
   getrusage(RUSAGE_THREAD, &usage_);
   const Duration total = std::exchange(total_duration_, {});
   const Duration longest = std::exchange(longest_duration_, {});
+  const Duration cpu_time = get_cpu_time(usage_) - get_cpu_time(previous);
+  wait_time_ = total - cpu_time;
   if (total < duration_min_) return std::nullopt;
   // NOLINTBEGIN(*-union-access): glibc declares the counts in unions
   return Stall{total, fmt::format("{:.1f} ms, of which {:.1f} ms in {}; {:.1f} ms of CPU time, {} preemptions, {} "
                                   "blocking waits, {} page faults",
                                   to_milliseconds(total), to_milliseconds(longest), longest_name_,
-                                  to_milliseconds(get_cpu_time(usage_) - get_cpu_time(previous)),
-                                  usage_.ru_nivcsw - previous.ru_nivcsw, usage_.ru_nvcsw - previous.ru_nvcsw,
-                                  usage_.ru_minflt - previous.ru_minflt)};
+                                  to_milliseconds(cpu_time), usage_.ru_nivcsw - previous.ru_nivcsw,
+                                  usage_.ru_nvcsw - previous.ru_nvcsw, usage_.ru_minflt - previous.ru_minflt)};
   // NOLINTEND(*-union-access)
 }
 

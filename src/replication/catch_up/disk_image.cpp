@@ -133,6 +133,8 @@ void ImageWriter::append_log(std::optional<Image>& image) {
 void ImageWriter::start_image() {
   if (environment_.get_disk_queued_bytes() > kSnapshotQueuedBytesMax) return;
   growing_ = Image{.id = ++last_id_, .written_index = store_.get_applied().index};
+  // The log brings all later sessions. Inserts would otherwise wait for a scan of the table's whole capacity.
+  if (table_.get_counts().total == 0) growing_->partition_index = table_.get_partition_count();
   environment_.append_to_image(growing_->id, encoder_.encode_start(0));
 }
 

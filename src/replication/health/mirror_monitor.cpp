@@ -14,12 +14,16 @@ constexpr uint32_t kDoublingCountMax = 5;
 void MirrorMonitor::handle_confirmed_flows(std::span<const SessionEntry> entries) {
   // So many different flows reach every working mirror link, and a repeated count then does no harm.
   constexpr size_t kCountedFlowCountMax = 1024;
-  if (counted_flow_hashes_.size() >= kCountedFlowCountMax) counted_flow_hashes_.clear();
+  if (counted_flow_hashes_.size() >= kCountedFlowCountMax) {
+    if (clock_.is_recent(clear_time_, kPeerTimeout)) return;  // Counting a burst would take 8% of this thread.
+    counted_flow_hashes_.clear();
+    clear_time_ = clock_.get_now();
+  }
   for (const SessionEntry& entry : entries) {
+    if (counted_flow_hashes_.size() == kCountedFlowCountMax) return;
     // A replay of summaries confirms established flows again, without any packet on a mirror link.
     if (const auto session = table_.find(entry.key); session && session->is_live) continue;
-    const bool is_new = counted_flow_hashes_.size() >= kCountedFlowCountMax ||
-                        counted_flow_hashes_.insert(hash_session_key(table_.get_key_hash(), entry.key)).second;
+    const bool is_new = counted_flow_hashes_.insert(hash_session_key(table_.get_key_hash(), entry.key)).second;
     local_.confirmed_flow_count += is_new ? 1 : 0;
   }
 }

@@ -17,7 +17,7 @@ class MirrorMonitor {
  public:
   explicit MirrorMonitor(Core& core) : table_(core.table), clock_(core.clock), peers_(core.peers), local_(core.local) {}
 
-  /// Counts each flow once, although a refused one is confirmed again and again.
+  /// Counts each flow once, although a refused one is confirmed again and again. Counts only a sample of a burst.
   void handle_confirmed_flows(std::span<const SessionEntry> entries);
   void handle_packet_time(Instant packet_time);
   void handle_unspread_copy_time(Instant copy_time) { unspread_copy_time_ = copy_time; }
@@ -39,6 +39,7 @@ class MirrorMonitor {
   LocalState& local_;
   std::map<NodeId, uint64_t> confirmed_flow_counts_;
   absl::flat_hash_set<uint64_t> counted_flow_hashes_;
+  Instant clear_time_ = kNever;  ///< Of counted_flow_hashes_.
   uint64_t missed_flow_count_ = 0;
   Instant packet_time_ = kNever;
   Instant unspread_copy_time_ = kNever;

@@ -1,5 +1,6 @@
 #include "replication/sessions/fair_growth.h"
 
+#include "base/prefetch.h"
 #include "session/source.h"
 
 namespace seawall::replication {
@@ -9,6 +10,7 @@ constexpr int64_t kFreeShareDivisor = 1024;
 /// Once the share is below one session, only services with fewer sessions than this grow.
 constexpr uint8_t kServiceSessionCountMin = 4;
 constexpr uint8_t kExtraSessionsPerSource = 8;
+constexpr size_t kServiceCacheSize = size_t{1} << 17;
 
 }  // namespace
 
@@ -31,25 +33,58 @@ void FairGrowth::set_usages(const Usages& usages, const SessionLimits& limits) {
   }
   if (has_episode == is_active()) return;
   find_quota_ = has_episode ? limits.find_quota : nullptr;
+  service_indexes_.clear();
+  service_cache_.resize(kServiceCacheSize);
+  ++cache_generation_;
   table_.set_count_observer(has_episode ? std::bind_front(&FairGrowth::handle_table_change, this) : CountObserver{});
 }
 
-void FairGrowth::set_limits(const SessionLimits& limits) {
+void FairGrowth::set_limits(const SessionLimits& limits, uint64_t limits_id) {
   if (is_active() && limits.find_quota) find_quota_ = limits.find_quota;
+  if (std::exchange(limits_id_, limits_id) != limits_id) ++cache_generation_;
+}
+
+void FairGrowth::prefetch_entries(std::span<const SessionEntry> entries) {
+  if (!is_active()) return;
+  for (const SessionEntry& entry : entries) prefetch_memory(&service_cache_[hash_port(entry.key) % kServiceCacheSize]);
+  for (const SessionEntry& entry : entries) {
+    const size_t service_index = find_service_index(entry.key);
+    for (std::optional<Episode>& episode : std::span(episodes_).subspan(get_first_index(entry.value.proof))) {
+      if (episode) prefetch_memory(&episode->get_growth(service_index));
+    }
+    if (entry.value.proof == ProofLevel::kStrong) extra_counts_by_source_.prefetch(get_source(entry.key));
+  }
+}
+
+uint64_t FairGrowth::hash_port(const SessionKey& key) const {
+  const uint64_t port = cache_generation_ << 24 | uint64_t{key.server_port} << 8 | static_cast<uint8_t>(key.transport);
+  return table_.get_key_hash()(std::array{key.server.high, key.server.low, port});
+}
+
+size_t FairGrowth::find_service_index(const SessionKey& key) {
+  const uint64_t port_hash = hash_port(key);
+  CachedService& cached = service_cache_[port_hash % kServiceCacheSize];
+  if (cached.port_hash != port_hash) {
+    const size_t new_index = service_indexes_.size();
+    cached = {port_hash, service_indexes_.try_emplace(find_quota_(key).service_id, new_index).first->second};
+  }
+  return cached.index;
 }
 
 std::optional<size_t> FairGrowth::admit_session(const SessionEntry& entry,
                                                 absl::FunctionRef<uint64_t(const ServiceQuota&)> count_sessions) {
   if (!is_active()) return std::nullopt;
-  const ServiceQuota quota = find_quota_(entry.key);
+  const size_t service_index = find_service_index(entry.key);
   for (size_t index = get_first_index(entry.value.proof); index < episodes_.size(); ++index) {
     std::optional<Episode>& episode = episodes_[index];
     if (!episode) continue;
-    const auto [live_change, stale_change] = episode->growth_by_service[quota.service_id];
+    const auto [live_change, stale_change] = episode->get_growth(service_index);
     const int64_t growth = live_change + (usages_[index].is_95_percent_full() ? 0 : stale_change);
     const auto free_count = static_cast<int64_t>(usages_[index].get_free_count());
     if (growth < 0 || std::max<int64_t>(growth, 1) * kFreeShareDivisor < free_count) continue;
-    if (live_change < kServiceSessionCountMin && count_sessions(quota) < kServiceSessionCountMin) continue;
+    if (live_change < kServiceSessionCountMin && count_sessions(find_quota_(entry.key)) < kServiceSessionCountMin) {
+      continue;
+    }
     if (entry.value.proof != ProofLevel::kStrong || !try_admit_by_source(entry)) return index;
   }
   return std::nullopt;
@@ -71,11 +106,11 @@ void FairGrowth::handle_table_change(const SessionEntry& entry, int32_t change) 
 }
 
 void FairGrowth::add_growth(const SessionEntry& entry, int32_t change, bool is_removal) {
-  const uint64_t service_id = find_quota_(entry.key).service_id;
+  const size_t service_index = find_service_index(entry.key);
   for (size_t index = get_first_index(entry.value.proof); index < episodes_.size(); ++index) {
     std::optional<Episode>& episode = episodes_[index];
     if (!episode) continue;
-    Growth& growth = episode->growth_by_service[service_id];
+    Growth& growth = episode->get_growth(service_index);
     (is_removal && episode->start_clock.is_expired(entry.value) ? growth.stale_change : growth.live_change) += change;
   }
 }

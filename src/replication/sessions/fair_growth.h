@@ -5,6 +5,8 @@
 
 #include <array>
 #include <optional>
+#include <span>
+#include <vector>
 
 #include "replication/model/rule_set.h"
 #include "session/table.h"
@@ -42,8 +44,10 @@ class FairGrowth {
 
   /// Call it before each decision.
   void set_usages(const Usages& usages, const SessionLimits& limits);
-  /// Makes later changes of the table count for the services of `limits`.
-  void set_limits(const SessionLimits& limits);
+  /// Makes later changes of the table count for the services of `limits`. Other limits need another `limits_id`.
+  void set_limits(const SessionLimits& limits, uint64_t limits_id);
+  /// Prefetches what the decisions on `entries` will read.
+  void prefetch_entries(std::span<const SessionEntry> entries);
 
   /// Returns the index of a capacity that refuses the new session `entry`. Otherwise the caller must insert it.
   /// `count_sessions` returns the sessions of the entry's service.
@@ -65,10 +69,23 @@ class FairGrowth {
   /// The time for which one capacity has been 90% full.
   struct Episode {
     ExpiryClock start_clock;
-    absl::flat_hash_map<uint64_t, Growth> growth_by_service;
+    std::vector<Growth> growths;  ///< By find_service_index.
+
+    Growth& get_growth(size_t service_index) {
+      if (service_index >= growths.size()) growths.resize(2 * service_index + 1);
+      return growths[service_index];
+    }
+  };
+
+  struct CachedService {
+    uint64_t port_hash = 0;  ///< Of the server, transport, port and cache_generation_.
+    size_t index = 0;
   };
 
   [[nodiscard]] bool is_active() const { return static_cast<bool>(find_quota_); }
+  [[nodiscard]] uint64_t hash_port(const SessionKey& key) const;
+  /// Numbers the services in the order of their first use. Each insert needs this four times, so it has a cache.
+  size_t find_service_index(const SessionKey& key);
   void add_growth(const SessionEntry& entry, int32_t change, bool is_removal);
   void handle_table_change(const SessionEntry& entry, int32_t change);
   bool try_admit_by_source(const SessionEntry& entry);
@@ -77,6 +94,10 @@ class FairGrowth {
   Usages usages_;
   std::array<std::optional<Episode>, 3> episodes_;
   QuotaFinder find_quota_;  ///< Set, and the table observed, only during an episode.
+  uint64_t limits_id_ = 0;
+  uint64_t cache_generation_ = 0;
+  absl::flat_hash_map<uint64_t, size_t> service_indexes_;  ///< By service id.
+  std::vector<CachedService> service_cache_;               ///< Direct-mapped.
   absl::flat_hash_map<Address, uint8_t> extra_counts_by_source_;
 };
 

@@ -66,7 +66,8 @@ void InsertAdmission::admit_inserts(std::span<const SessionEntry> submitted, Sub
                                     const SessionLimits& limits, uint64_t batch_index,
                                     std::vector<SessionEntry>& accepted) {
   // Until the active set has loaded, `limits` are those of the previous one.
-  headrooms_.set_limits_id(store_.get_state().active_rules.version << 48 ^ reinterpret_cast<uintptr_t>(&limits));
+  const uint64_t limits_id = store_.get_state().active_rules.version << 48 ^ reinterpret_cast<uintptr_t>(&limits);
+  headrooms_.set_limits_id(limits_id);
   headroom_positions_.resize(submitted.size());
   std::ranges::transform(submitted, headroom_positions_.begin(), [&](const SessionEntry& entry) {
     return needs_quota(entry, limits) ? headrooms_.locate_headroom(entry) : HeadroomPosition{};
@@ -80,7 +81,8 @@ void InsertAdmission::admit_inserts(std::span<const SessionEntry> submitted, Sub
   look_up(submitted);
   site_counts_ = table_.get_counts();
   set_capacities(limits);
-  fair_growth_.set_limits(limits);
+  fair_growth_.set_limits(limits, limits_id);
+  fair_growth_.prefetch_entries(submitted);
   const auto weak_rate = static_cast<double>(std::min<uint64_t>(limits.weak_inserts_per_second, 1'000'000'000));
   weak_burst_ = weak_rate == 0 ? 0 : std::max(2.0, weak_rate * kWeakBurstSeconds);
   weak_rate_.refill(clock_.get_now(), weak_rate, weak_burst_);

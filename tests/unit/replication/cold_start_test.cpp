@@ -24,5 +24,13 @@ TEST(ColdStartTest, TicksResumeBeforeARestartedFilterCanWriteItsTable) {
   EXPECT_EQ(filter.get_status().counts.total, 10);
 }
 
+TEST(ColdStartTest, NewSiteOfLargeCapacityEstablishesSessionsAsSoonAsItIsReady) {
+  TestCluster cluster{3, 1};
+  cluster.options.max_sessions = 32'000'000;
+  cluster.start_all();
+  EXPECT_EQ(cluster.insert_sessions(10, ProofLevel::kStrong), 10);
+  EXPECT_EQ(cluster.get_node(cluster.get_primary()).get_status().counters.refused_paused, 0);
+}
+
 }  // namespace
 }  // namespace seawall::replication
