@@ -12,14 +12,6 @@ namespace {
 
 constexpr std::array<Verdict, Filter::kBatchSizeMax> kEstablishedVerdicts{};
 
-/// Returns what becomes of `verdict` for a destination in `prefix`, which is null if the destination is unprotected.
-Verdict apply_mode(Verdict verdict, const rules::CompiledPrefix* prefix) {
-  if (prefix == nullptr || prefix->mode == rules::Mode::kEnforce) return verdict;
-  if (prefix->mode == rules::Mode::kBypass) return {Reason::kBypassMode};
-  verdict.is_observed = get_disposition(verdict.reason) != Disposition::kForward;
-  return verdict;
-}
-
 Verdict make_rule_verdict(Reason reason, uint32_t rule_index) {
   return {.reason = reason, .rule_index = static_cast<uint16_t>(rule_index)};
 }
@@ -37,15 +29,12 @@ template <typename Predicate>
   count = kept_count;
 }
 
-/// Returns the index of the first allow rule that matches `packet` and has a source condition.
-std::optional<uint32_t> find_source_rule(const rules::RuleSet& rules, const Packet& packet) {
-  std::optional<uint32_t> rule_index;
-  rules.visit_rules(packet, [&](uint32_t index) {
+/// Returns whether an allow rule names the source of `packet`, which is then not forged although it is protected.
+[[gnu::noinline]] bool is_source_allowed(const rules::RuleSet& rules, const Packet& packet) {
+  return packet.source != packet.destination && rules.visit_rules(packet, [&](uint32_t index) {
     const rules::Rule& rule = rules.get_rules()[index];
-    if (rule.action == rules::Action::kAllow && !rule.match.source.matches_all()) rule_index = index;
-    return rule_index.has_value();
+    return rule.action == rules::Action::kAllow && !rule.match.source.matches_all();
   });
-  return rule_index;
 }
 
 }  // namespace
@@ -54,8 +43,7 @@ std::span<const Verdict> Filter::classify_batch(std::span<const ByteView> datagr
   SEAWALL_ASSERT(datagrams.size() <= kBatchSizeMax);
   const std::span<Verdict> verdicts(verdicts_.data(), datagrams.size());
   std::memcpy(verdicts.data(), kEstablishedVerdicts.data(), verdicts.size_bytes());
-  challenged_count_ = 0;
-  admission_.clear_new_flows();
+  begin_batch(context);
   parse_datagrams(datagrams, context);
   look_up_sessions(context);  // In bypass too: the packets keep their sessions alive.
   if (context.local_bypass) {
@@ -64,23 +52,29 @@ std::span<const Verdict> Filter::classify_batch(std::span<const ByteView> datagr
     std::ranges::fill(verdicts, Verdict{Reason::kNoRuleSet});  // A block rule may override any session.
   } else {
     const rules::RuleSet& rules = *context.rules;
-    cache_time_ = FlowCache::to_time(context.now);
-    limiter_.begin_batch(context.now, context.filters_in_use);
-    admission_.begin_batch(context);
-    session_cap_.begin_batch(context);
-    rule_counters_.select_rules(rules);
     apply_block_rules(rules, hits_, hit_count_);
     cap_sessions(rules);
-    if (has_fragments_) match_fragments(context);
     check_addresses(rules);
     apply_block_rules(rules, misses_, miss_count_);
     apply_rules(rules, context.filters_in_use);
     if (const RefusalCache* cache = admission_.find_refusal_cache()) refuse_first_attempts(*cache, context.now);
     admit_packets(rules);
-    if (has_fragments_) admit_later_fragments(verdicts);
   }
+  if (are_fragments_.any()) return hold_fragments(datagrams, context);
+  result_datagrams_ = datagrams;
+  result_packets_ = packets_by_index_.data();
   count_verdicts(verdicts);
   return verdicts;
+}
+
+void Filter::begin_batch(const BatchContext& context) {
+  challenged_count_ = 0;
+  admission_.clear_new_flows();
+  if (context.local_bypass || context.rules == nullptr) return;
+  limiter_.begin_batch(context.now, context.filters_in_use);
+  admission_.begin_batch(context);
+  session_cap_.begin_batch(context);
+  rule_counters_.select_rules(*context.rules);
 }
 
 // Equal verdicts follow each other, so their sums in memory would wait for each other. One word halves that chain.
@@ -90,7 +84,7 @@ void Filter::count_verdicts(std::span<const Verdict> verdicts) {
 #pragma GCC unroll 4
   for (size_t index = 0, count = verdicts.size(); index < count; ++index) {
     sums[2 * static_cast<size_t>(verdicts[index].reason) + static_cast<size_t>(verdicts[index].is_observed)] +=
-        kOnePacket + packets_by_index_[index]->ip_length;
+        kOnePacket + result_packets_[index]->ip_length;
   }
   for (size_t index = 0; index < sums.size(); ++index) {
     if (sums[index] == 0) continue;
@@ -101,7 +95,7 @@ void Filter::count_verdicts(std::span<const Verdict> verdicts) {
 
 void Filter::parse_datagrams(std::span<const ByteView> datagrams, const BatchContext& context) {
   keyed_count_ = unkeyed_count_ = miss_count_ = 0;
-  has_fragments_ = false;
+  are_fragments_.reset();
   const DatagramGroups<kBatchSizeMax> groups(datagrams);
   parse_group<true, kProtocolTcp>(groups.get_indexes(true, true), datagrams.data(), context);
   parse_group<true, kProtocolUdp>(groups.get_indexes(true, false), datagrams.data(), context);
@@ -141,14 +135,14 @@ template <bool IsIpv4, uint8_t Protocol>
 [[gnu::noinline]] bool Filter::parse_unusual_datagram(ByteView datagram, PacketState& packet,
                                                       const BatchContext& context) {
   const ParseResult result = parse_datagram(datagram, packet);
-  has_fragments_ = has_fragments_ || (result == ParseResult::kOk && packet.fragment != Fragment::kNone);
+  are_fragments_[packet.index] = result == ParseResult::kOk && packet.fragment != Fragment::kNone;
   if (result == ParseResult::kOk && packet.has_ports()) return true;
   PacketState& moved = packets_[kBatchSizeMax - ++unkeyed_count_];
   moved = packet;
   moved.flow_hash = 0;
   packets_by_index_[moved.index] = &moved;
   if (result == ParseResult::kOk) {
-    misses_[miss_count_++] = &moved;
+    if (moved.fragment != Fragment::kLater) misses_[miss_count_++] = &moved;
     return false;
   }
   const bool has_mode = result == ParseResult::kMalformedTransport && context.rules != nullptr;
@@ -199,6 +193,7 @@ void Filter::apply_block_rules(const rules::RuleSet& rules, PerPacket<const Pack
 void Filter::cap_sessions(const rules::RuleSet& rules) {
   const auto cap_session = [&](size_t position, bool is_sampled) {
     const PacketState& packet = get_state(*hits_[position]);
+    if (packet.fragment != Fragment::kNone) return;  // charge_group charges its whole datagram.
     if (!session_cap_.is_capped(packet, {packet.flow_hash, get_proof(packet), packet.destination_port}, is_sampled))
       return;
     verdicts_[packet.index] = apply_mode({Reason::kSessionCap}, rules.find_prefix(packet.destination));
@@ -217,93 +212,6 @@ void Filter::cap_sessions(const rules::RuleSet& rules) {
   }
 }
 
-[[gnu::noinline]] void Filter::match_fragments(const BatchContext& context) {
-  FragmentCache& cache = state_.fragment_cache;
-  for (const Packet* packet : std::span(hits_.data(), hit_count_)) {
-    if (packet->fragment != Fragment::kFirst) continue;
-    const PacketState& first = get_state(*packet);
-    cache.insert_session(FragmentCache::hash_fragment(state_.flow_hash, *packet),
-                         {first.flow_hash, get_proof(first), first.destination_port}, context.now);
-  }
-  PerPacket<const Packet*> unmatched;
-  size_t unmatched_count = 0;
-  remove_decided(misses_, miss_count_, [&](size_t /*position*/, const Packet& packet) {
-    if (packet.fragment != Fragment::kLater) return false;
-    const auto session = cache.find_session(FragmentCache::hash_fragment(state_.flow_hash, packet), context.now);
-    if (!session || context.rules->find_block_rule(packet)) {  // The stage for block rules follows.
-      unmatched[unmatched_count++] = &packet;
-    } else if (session_cap_.is_capped(packet, *session, cap_countdown_.select_next())) {
-      set_verdict(packet, apply_mode({Reason::kSessionCap}, context.rules->find_prefix(packet.destination)));
-    }
-    return true;
-  });
-  // They go last, so that the rules decide their first fragments before them.
-  std::copy_n(unmatched.begin(), unmatched_count, misses_.begin() + miss_count_);
-  miss_count_ += unmatched_count;
-}
-
-uint64_t Filter::hash_fragment_source(const Packet& packet, uint8_t protocol) const {
-  return state_.flow_hash(state_.address_index.hash_pair(packet.source, packet.destination), uint64_t{protocol});
-}
-
-void Filter::record_allowed_fragment(const Packet& packet, uint32_t rule_index) {
-  if (packet.fragment != Fragment::kFirst) return;
-  PairCache& cache = state_.allowed_fragments;
-  cache.insert_pair(hash_fragment_source(packet, packet.protocol), cache_time_, rule_index);
-  // If destination options precede the transport header, they are the protocol of the later fragments.
-  if (!packet.is_ipv4()) {
-    cache.insert_pair(hash_fragment_source(packet, kProtocolDestinationOptions), cache_time_, rule_index);
-  }
-}
-
-std::optional<uint32_t> Filter::find_first_fragment_rule(const rules::RuleSet& rules, const Packet& packet) const {
-  if (packet.fragment != Fragment::kLater || state_.allowed_fragments.is_empty(cache_time_)) return std::nullopt;
-  const std::optional<uint32_t> index =
-      state_.allowed_fragments.find_value(hash_fragment_source(packet, packet.protocol), cache_time_);
-  // A push may have removed the rule.
-  const bool is_valid =
-      index && *index < rules.get_rules().size() && rules.get_rules()[*index].action == rules::Action::kAllow;
-  return is_valid ? index : std::nullopt;
-}
-
-[[gnu::noinline]] bool Filter::apply_fragment_rules(const rules::RuleSet& rules, const Packet& packet,
-                                                    rules::Screening screening, uint32_t filters_in_use,
-                                                    Verdict& verdict) {
-  // An allow rule with ports cannot match a later fragment, which the rules after it must nevertheless not drop.
-  const uint32_t last_index = find_first_fragment_rule(rules, packet).value_or(UINT32_MAX);
-  // A fragment that is exempt from such a rule or from forged_source goes to the fragment budget, so no allow rule
-  // may decide it.
-  bool is_exempt = rules.is_protected(packet.source) && !find_source_rule(rules, packet);
-  const bool is_decided = rules.visit_rules(packet, screening, [&](uint32_t index) {
-    const rules::Action action = rules.get_rules()[index].action;
-    if (index > last_index && (action == rules::Action::kDeny || action == rules::Action::kRateLimit)) {
-      is_exempt = true;
-      return false;
-    }
-    if (is_exempt && action == rules::Action::kAllow) return false;
-    return apply_rule(rules, index, filters_in_use, verdict);
-  });
-  if (!is_decided) return false;
-  // Its first fragment may be late or at another filter. Rules classify that one, without which this one is useless.
-  if (verdict.reason != Reason::kAllowRule) return !may_be_session_fragment(packet);
-  record_allowed_fragment(packet, verdict.rule_index);
-  return true;
-}
-
-[[gnu::noinline]] bool Filter::may_be_session_fragment(const Packet& packet) const {
-  const bool may_have_session = packet.protocol == kProtocolUdp || packet.protocol == kProtocolTcp ||
-                                (!packet.is_ipv4() && packet.protocol == kProtocolDestinationOptions);
-  return packet.fragment == Fragment::kLater && may_have_session &&
-         state_.address_index.find(packet.source, packet.destination) != PairLevel::kNone;
-}
-
-[[gnu::noinline]] bool Filter::try_allow_source(const rules::RuleSet& rules, const Packet& packet) {
-  if (packet.source == packet.destination) return false;
-  const std::optional<uint32_t> index = find_source_rule(rules, packet);
-  if (index) record_allowed_fragment(packet, *index);  // Its later fragments may be in this batch.
-  return index || find_first_fragment_rule(rules, packet);
-}
-
 [[gnu::flatten]] void Filter::check_addresses(const rules::RuleSet& rules) {
   const Packet** position = misses_.data();
   const Packet** const end = position + miss_count_;
@@ -312,7 +220,7 @@ std::optional<uint32_t> Filter::find_first_fragment_rule(const rules::RuleSet& r
     const Packet& first = **position++;
     const rules::CompiledPrefix* prefix = rules.find_prefix(first.destination);
     if (prefix == nullptr || prefix->mode == rules::Mode::kBypass ||
-        (rules.is_protected(first.source) && !try_allow_source(rules, first))) [[unlikely]] {
+        (rules.is_protected(first.source) && !is_source_allowed(rules, first))) [[unlikely]] {
       set_verdict(first, apply_mode({prefix == nullptr ? Reason::kNotProtected : Reason::kForgedSource}, prefix));
       continue;
     }
@@ -348,17 +256,14 @@ std::optional<uint32_t> Filter::find_first_fragment_rule(const rules::RuleSet& r
     const Packet& packet = *matched[position];
     const rules::Screening screening = screenings[position++];
     Verdict verdict;
-    const bool is_decided = packet.fragment != Fragment::kNone
-                                ? apply_fragment_rules(rules, packet, screening, filters_in_use, verdict)
-                                : rules.visit_rules(packet, screening, [&](uint32_t rule_index) {
-                                    return apply_rule(rules, rule_index, filters_in_use, verdict);
-                                  });
+    const bool is_decided = rules.visit_rules(
+        packet, screening, [&](uint32_t rule_index) { return apply_rule(rules, rule_index, filters_in_use, verdict); });
     if (!is_decided) {
       misses_[miss_count_++] = &packet;
       continue;
     }
     set_verdict(packet, apply_mode(verdict, get_state(packet).prefix));
-    if (has_fragments_ || rules.get_rules()[verdict.rule_index].rate_limit ||
+    if (rules.get_rules()[verdict.rule_index].rate_limit ||
         !rules.is_certain_first_match(screening, verdict.rule_index)) {
       continue;
     }
@@ -439,29 +344,6 @@ inline bool Filter::apply_rule(const rules::RuleSet& rules, uint32_t rule_index,
     set_verdict(packet, {reason});
   }
   challenged_count_ = challenged_count;
-}
-
-[[gnu::noinline]] void Filter::admit_later_fragments(std::span<const Verdict> verdicts) {
-  for (size_t index = 0; index < verdicts.size(); ++index) {
-    const bool is_admitted = verdicts[index].reason >= Reason::kAllowRule && verdicts[index].reason <= Reason::kIcmp;
-    // The preceding reasons for a drop include those of packets that could not be parsed.
-    const bool is_dropped = verdicts[index].reason >= Reason::kForgedSource;
-    if ((!is_admitted && !is_dropped) || get_packet(index).fragment != Fragment::kFirst) continue;
-    if (is_admitted) {
-      const PacketState& packet = get_state(get_packet(index));
-      if (verdicts[index].reason != Reason::kAllowRule && admission_.try_drop_incomplete_datagram(packet)) {
-        set_verdict(packet, apply_mode({Reason::kUnrelatedFragment}, packet.prefix));
-      }
-      admission_.record_first_fragment(packet);
-    } else {
-      admission_.record_dropped_datagram(get_packet(index));
-    }
-  }
-  for (Candidate& candidate : std::span(candidates_.data(), miss_count_)) {
-    const PacketState& packet = get_state(*candidate.packet);
-    if (packet.fragment != Fragment::kLater) continue;
-    set_verdict(packet, apply_mode({admission_.admit_later_fragment(candidate)}, packet.prefix));
-  }
 }
 
 std::span<uint8_t> Filter::rewrite_as_challenge(size_t index, std::span<uint8_t> datagram) {

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <span>
 #include <utility>
+#include <vector>
 
 #include "filter/admission/flow_admission.h"
 #include "filter/counters.h"
@@ -17,7 +19,7 @@ namespace seawall::filter {
 /// One worker's decisions about inbound packets.
 ///
 /// A batch goes through each stage as a whole (parse, session look-up, rules, admission), so that the cache misses of
-/// different packets overlap and branches are predictable. It takes no lock and allocates nothing.
+/// different packets overlap and branches are predictable. Only fragments take a lock or allocate memory.
 class Filter {
  public:
   static constexpr size_t kBatchSizeMax = SessionTable::kHashedKeyCountMax;
@@ -25,14 +27,22 @@ class Filter {
   explicit Filter(SharedState& state)
       : state_(state), admission_(state, limiter_), session_cap_(state), cap_countdown_(state.flow_hash(0)) {}
 
-  /// Classifies and counts up to kBatchSizeMax VXLAN datagrams. The verdicts are valid until the next call.
+  /// Classifies and counts up to kBatchSizeMax VXLAN datagrams. Returns the verdicts of get_datagrams(), which are
+  /// valid until the next batch.
   std::span<const Verdict> classify_batch(std::span<const ByteView> datagrams, const BatchContext& context);
+  /// The same for a batch of fragments from FragmentBuffer::sweep_datagrams.
+  std::span<const Verdict> classify_fragment_groups(std::span<FragmentGroup> groups, const BatchContext& context);
+
+  /// Returns the last batch: without the fragments that entered the FragmentBuffer, and with those that left it.
+  std::span<const ByteView> get_datagrams() const { return result_datagrams_; }
+  /// Frees the fragments that have left the FragmentBuffer in any batch.
+  void free_fragments() { released_frames_.clear(); }
 
   /// Returns the keyed hash of the flow of a datagram of the last batch, or 0 if it has no ports.
-  uint64_t get_flow_hash(size_t index) const { return packets_by_index_[index]->flow_hash; }
+  uint64_t get_flow_hash(size_t index) const { return result_packets_[index]->flow_hash; }
 
   /// Returns a packet of the last batch. It is valid if its flow hash is not 0.
-  const Packet& get_packet(size_t index) const { return *packets_by_index_[index]; }
+  const Packet& get_packet(size_t index) const { return *result_packets_[index]; }
 
   /// Returns the source and the destination of that packet.
   std::pair<Address, Address> get_addresses(size_t index) const {
@@ -64,6 +74,21 @@ class Filter {
     uint16_t index;                       ///< In the batch.
   };
 
+  /// Replaces a batch that has fragments. The vectors are parallel.
+  struct RebuiltBatch {
+    std::vector<ByteView> datagrams;
+    std::vector<Verdict> verdicts;
+    std::vector<PacketState> packets;
+    std::vector<const PacketState*> packet_pointers;
+
+    void clear() {
+      datagrams.clear();
+      verdicts.clear();
+      packets.clear();
+      packet_pointers.clear();
+    }
+  };
+
   /// The lists hold plain packets, as the rule set takes them, but each is an element of packets_.
   static PacketState& get_state(const Packet& packet) {
     return const_cast<PacketState&>(static_cast<const PacketState&>(packet));
@@ -71,36 +96,39 @@ class Filter {
   ProofLevel get_proof(const PacketState& hit) const { return lookup_results_[&hit - packets_.data()].proof; }
   void set_verdict(const Packet& packet, Verdict verdict) { verdicts_[get_state(packet).index] = verdict; }
 
+  void begin_batch(const BatchContext& context);
+
   // The stages, in order. Each passes on the packets that it has not decided.
   void parse_datagrams(std::span<const ByteView> datagrams, const BatchContext& context);
   template <bool IsIpv4, uint8_t Protocol>
   void parse_group(std::span<const uint16_t> indexes, const ByteView* datagrams, const BatchContext& context);
-  /// Returns whether the datagram has ports. If not, `packet` moves to the back of packets_, and has a verdict or is in
-  /// misses_.
+  /// Returns whether the datagram has ports. If not, `packet` moves to the back of packets_, and has a verdict, is in
+  /// misses_ or is a later fragment.
   bool parse_unusual_datagram(ByteView datagram, PacketState& packet, const BatchContext& context);
   void look_up_sessions(const BatchContext& context);
   void apply_block_rules(const rules::RuleSet& rules, PerPacket<const Packet*>& packets, size_t& count);
   void cap_sessions(const rules::RuleSet& rules);
-  void match_fragments(const BatchContext& context);
   void check_addresses(const rules::RuleSet& rules);
   void apply_rules(const rules::RuleSet& rules, uint32_t filters_in_use);
   void refuse_first_attempts(const RefusalCache& cache, Instant now);
   void admit_packets(const rules::RuleSet& rules);
   void count_verdicts(std::span<const Verdict> verdicts);
-  /// Admits the later fragments that match no session, after the first ones of the batch have their verdicts.
-  void admit_later_fragments(std::span<const Verdict> verdicts);
 
-  bool may_be_session_fragment(const Packet& packet) const;
-  uint64_t hash_fragment_source(const Packet& packet, uint8_t protocol) const;
-  void record_allowed_fragment(const Packet& packet, uint32_t rule_index);
-  /// For a later fragment, returns the index of the allow rule that lately passed a first fragment of its address and
-  /// protocol.
-  std::optional<uint32_t> find_first_fragment_rule(const rules::RuleSet& rules, const Packet& packet) const;
-  /// Returns whether an allow rule names the source of `packet`, which is then not forged although it is protected.
-  bool try_allow_source(const rules::RuleSet& rules, const Packet& packet);
-  /// Returns whether a rule decides the fragment, and then sets `verdict`.
-  bool apply_fragment_rules(const rules::RuleSet& rules, const Packet& packet, rules::Screening screening,
-                            uint32_t filters_in_use, Verdict& verdict);
+  // Fragments. The stages above classify a first one like any packet, and never see a later one.
+
+  /// Passes the batch's fragments through the FragmentBuffer, and returns the verdicts of the rebuilt batch.
+  std::span<const Verdict> hold_fragments(std::span<const ByteView> datagrams, const BatchContext& context);
+  /// Applies what needs no first fragment.
+  Verdict classify_later_fragment(const Packet& packet, const rules::RuleSet& rules);
+  /// Returns whether the FragmentBuffer has taken the fragment, whose verdict is to forward it.
+  bool try_hold_fragment(ByteView datagram, const PacketState& packet, const BatchContext& context);
+  void append_packet(ByteView datagram, const PacketState& packet, Verdict verdict);
+  void append_groups(std::span<FragmentGroup> groups, const BatchContext& context);
+  /// Returns the verdict of the group's later fragments.
+  Verdict decide_group(const FragmentGroup& group, const BatchContext& context);
+  Verdict charge_group(const FragmentGroup& group, const BatchContext& context);
+  std::span<const Verdict> finish_rebuilt_batch();
+
   /// Counts the rule's match. Returns whether it decides, and then sets `verdict`.
   bool apply_rule(const rules::RuleSet& rules, uint32_t rule_index, uint32_t filters_in_use, Verdict& verdict);
 
@@ -113,6 +141,7 @@ class Filter {
   // By index in the batch.
   PerPacket<const PacketState*> packets_by_index_{};
   PerPacket<Verdict> verdicts_{};
+  std::bitset<kBatchSizeMax> are_fragments_;
 
   /// The keyed_count_ packets with ports are at the front, by group, and the unkeyed_count_ others at the back.
   PerPacket<PacketState> packets_{};
@@ -126,11 +155,16 @@ class Filter {
   PerPacket<const Packet*> misses_{};
   size_t hit_count_ = 0;
   size_t miss_count_ = 0;
-  bool has_fragments_ = false;
-  FlowCache::Time cache_time_ = 0;
   PerPacket<Candidate> candidates_{};
   PerPacket<uint16_t> challenged_indexes_{};
   size_t challenged_count_ = 0;
+
+  // Those of the received batch, or of rebuilt_batch_.
+  std::span<const ByteView> result_datagrams_;
+  const PacketState* const* result_packets_ = nullptr;
+  RebuiltBatch rebuilt_batch_;
+  std::vector<FragmentGroup> fragment_groups_;
+  std::vector<Bytes> released_frames_;
 
   VerdictCounters verdict_counters_;
   RuleCounters rule_counters_;

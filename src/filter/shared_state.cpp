@@ -42,12 +42,6 @@ bool SharedState::record_challenge_answer(const SessionKey& key, FlowCache::Time
   return true;
 }
 
-void SharedState::record_first_fragment(const Address& remote, const Address& server, FlowCache::Time now) {
-  const uint64_t pair_hash = address_index.hash_pair(remote, server);
-  flow_cache.locate_flow(pair_hash).insert_entry({.priority = {Rank::kOverAllowance, kWeightMax}}, now);
-  unrelated_fragment_limiter.refund_tokens(server, pair_hash, now);
-}
-
 void SharedState::add_hints(std::span<const Hint> hints, Instant now) {
   constexpr size_t kPrefetchCount = 32;
   for (size_t index = 0; index < hints.size(); ++index) {
@@ -62,9 +56,7 @@ void SharedState::add_hints(std::span<const Hint> hints, Instant now) {
     const Hint& hint = hints[index];
     if (hint.kind == HintKind::kChallengeAnswer) {
       record_challenge_answer(hint.key, FlowCache::to_time(now));
-    } else if (hint.kind == HintKind::kFirstFragment) {
-      record_first_fragment(hint.key.remote, hint.key.server, FlowCache::to_time(now));
-    } else {
+    } else if (hint.kind != HintKind::kFirstFragment) {
       insert_entry(hash_flow(hint.key), make_entry(hint, address_index), FlowCache::to_time(now));
     }
   }

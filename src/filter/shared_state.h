@@ -13,8 +13,7 @@
 #include "filter/admission/join_credit_table.h"
 #include "filter/admission/pair_cache.h"
 #include "filter/admission/traffic_class.h"
-#include "filter/fragments/fragment_cache.h"
-#include "filter/fragments/unrelated_fragment_limiter.h"
+#include "filter/fragments/fragment_buffer.h"
 #include "filter/limits/rate_meter.h"
 #include "filter/limits/site_limit.h"
 #include "filter/limits/token_bucket.h"
@@ -37,7 +36,7 @@ struct SharedStateOptions {
   }
 };
 
-/// The state that all workers of one filter share. Its size is fixed, whatever the traffic and the rule set.
+/// The state that all workers of one filter share. Its size is bounded, whatever the traffic and the rule set.
 struct SharedState {
   SharedState(SessionTable& session_table, const AddressIndex& pair_index, const SharedStateOptions& options)
       : table(session_table),
@@ -70,9 +69,6 @@ struct SharedState {
   /// Gives rank 1 to the flow's next SYN, or to one from another port of its address: a NAT may delete its mapping
   /// when the RST passes. Returns false if the address has no use for further answers, so other filters need no hint.
   bool record_challenge_answer(const SessionKey& key, FlowCache::Time now);
-  /// Records that a first fragment from `remote` passed some filter without a session. Later fragments of that address
-  /// then rank as retries, so that a retransmission passes in any order.
-  void record_first_fragment(const Address& remote, const Address& server, FlowCache::Time now);
   /// Returns 0 unless `packet` is a SYN.
   uint32_t count_unused_answers(const Packet& packet, FlowCache::Time now) const {
     if (unused_answers.is_empty(now) || !is_initial_syn(packet)) return 0;
@@ -88,12 +84,6 @@ struct SharedState {
     allowances.prefault_memory();
     site_limits.prefault_memory();
     rate_meter.prefault_memory();
-    fragment_cache.prefault_memory();
-    allowed_fragments.prefault_memory();
-    first_fragment_verdicts.prefault_memory();
-    incomplete_datagrams.prefault_memory();
-    hinted_fragment_pairs.prefault_memory();
-    unrelated_fragment_limiter.prefault_memory();
     unused_answers.prefault_memory();
   }
 
@@ -116,20 +106,9 @@ struct SharedState {
   HugeArray<TokenBucket> rule_budgets{rules::kRuleCountMax};
   SiteLimitTable site_limits;
   RateMeter rate_meter;
-  FragmentCache fragment_cache;
+  FragmentBuffer fragment_buffer{address_index, flow_hash};
   /// The number of TCP challenges that an address has answered, less its SYNs that this filter has admitted since.
   PairCache unused_answers{size_t{1} << 15, FlowCache::kRetryAgeMax};
-  /// The index of the rule that allowed an address's latest first fragment.
-  PairCache allowed_fragments{size_t{1} << 14, FlowCache::kProvisionalLifetime};
-  static_assert(rules::kRuleCountMax <= PairCache::kValueLimit);
-  /// By FragmentCache::hash_fragment: whether this filter passed or dropped a datagram's first fragment.
-  PairCache first_fragment_verdicts{size_t{1} << 14, FlowCache::to_time(std::chrono::seconds(1))};
-  /// By FragmentCache::hash_fragment: the datagrams that lost a fragment as unrelated. The lifetime ends before a
-  /// retry, which might reuse the identification.
-  PairCache incomplete_datagrams{size_t{1} << 14, FlowCache::kRetryAgeMin};
-  /// The address pairs for which this filter has just sent a HintKind::kFirstFragment.
-  PairCache hinted_fragment_pairs{size_t{1} << 12, FlowCache::to_time(std::chrono::seconds(1))};
-  UnrelatedFragmentLimiter unrelated_fragment_limiter{flow_hash};
 };
 
 /// The cluster state under which one batch of packets is classified.
@@ -142,7 +121,17 @@ struct BatchContext {
   bool has_quorum = true;
   bool local_bypass = false;
   OverloadLevel overload_level = OverloadLevel::kNone;
+  Endpoint next_hop;            ///< Of the batch. A held fragment keeps it.
+  bool holds_fragments = true;  ///< False for packets that are only explained.
 };
+
+/// Returns what becomes of `verdict` for a destination in `prefix`, which is null if the destination is unprotected.
+inline Verdict apply_mode(Verdict verdict, const rules::CompiledPrefix* prefix) {
+  if (prefix == nullptr || prefix->mode == rules::Mode::kEnforce) return verdict;
+  if (prefix->mode == rules::Mode::kBypass) return {Reason::kBypassMode};
+  verdict.is_observed = get_disposition(verdict.reason) != Disposition::kForward;
+  return verdict;
+}
 
 /// Returns the key of an inbound TCP or UDP packet.
 inline SessionKey make_inbound_key(const Packet& packet) {

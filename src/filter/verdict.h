@@ -83,7 +83,7 @@ inline constexpr auto kReasons = std::to_array<ReasonText>({
     {"query", "a server-browser query within query_packets_per_second"},
     {"reply",
      "a possible reply to the server's own flow, within reply_packets_per_second or syn_ack_packets_per_second"},
-    {"fragment", "a later fragment that does not follow a session's first one, within fragment_packets_per_second"},
+    {"fragment", "a later fragment, which passes with its whole datagram"},
     {"icmp", "a ping, a traceroute reply or an error about an admissible flow, within icmp_packets_per_second"},
     {"bypass_mode", "the destination's prefix is in bypass mode"},
     {"local_bypass", "the filter is in local bypass"},
@@ -102,9 +102,7 @@ inline constexpr auto kReasons = std::to_array<ReasonText>({
     {"closed_port", "no service of the server has this port"},
     {"other_protocol", "the protocol is not TCP, UDP or ICMP, and no rule allows it"},
     {"invalid_tcp_flags", "no TCP stack sends this combination of flags"},
-    {"unrelated_fragment",
-     "a later fragment from an unknown address, after a dropped first one or above the limits; or another fragment of "
-     "its datagram"},
+    {"unrelated_fragment", "a fragment whose datagram stayed incomplete or lost its first fragment"},
     {"unrelated_icmp", "ICMP that is not a ping, a traceroute reply or an error about an admissible flow"},
     {"invalid_first_packet",
      "an unknown address does not start as the profile says or has a reflector's port, above a sixteenth of "

@@ -26,6 +26,7 @@ struct Context {
   const rules::RuleSet* rules = nullptr;  ///< Null while the node runs no rule set.
   NodeSet other_filters;
   NodeSet other_trackers;
+  NodeSet used_filters = ~NodeSet();  ///< Those that routers may be using.
   uint32_t filters_in_use = 1;
   uint32_t usable_tracker_count = 1;
   bool is_serving = false;  ///< False while the node is starting or draining.

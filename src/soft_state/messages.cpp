@@ -10,6 +10,10 @@ constexpr unsigned kRankMask = 0x07;
 constexpr unsigned kTcpFlag = 0x40;
 constexpr unsigned kIpv4Flag = 0x80;
 
+// The last byte of a fragment notice.
+constexpr unsigned kLastFragmentFlag = 1;
+constexpr unsigned kReleaseFlag = 2;
+
 void encode_body(const HintList& list, ByteWriter& writer) {
   for (const auto& [key, kind, rank] : list.hints) {
     writer.write(static_cast<uint8_t>(static_cast<unsigned>(kind) | (rank & kRankMask) << kRankShift |
@@ -42,6 +46,24 @@ void encode_body(const LimitUsageReport& report, ByteWriter& writer) {
 void encode_body(const FlowUsageReport& report, ByteWriter& writer) {
   writer.write(report.interval_microseconds);
   for (const FlowUsage& usage : report.flows) writer.write(usage);
+}
+
+void encode_body(const FragmentReport& report, ByteWriter& writer) {
+  for (const auto& [header, is_release] : report.notices) {
+    writer.write(std::array{header.key.source, header.key.destination});
+    writer.write(header.key.identification);
+    writer.write(std::array{header.range.offset, header.range.size});
+    writer.write(
+        static_cast<uint8_t>((header.range.is_last ? kLastFragmentFlag : 0) | (is_release ? kReleaseFlag : 0)));
+  }
+}
+
+FragmentNotice decode_fragment_notice(ByteReader& reader) {
+  const DatagramKey key{reader.read<Address>(), reader.read<Address>(), reader.read<uint32_t>()};
+  const auto [offset, size] = reader.read<std::array<uint16_t, 2>>();
+  const unsigned flags = reader.read<uint8_t>();
+  if (flags > (kLastFragmentFlag | kReleaseFlag)) throw DecodeError("the flags {} of a fragment are unknown", flags);
+  return {{key, {offset, size, (flags & kLastFragmentFlag) != 0}}, (flags & kReleaseFlag) != 0};
 }
 
 Hint decode_hint(ByteReader& reader) {
@@ -86,6 +108,11 @@ Message decode_body(uint8_t type, ByteReader& reader) {
     case 4: {
       FlowUsageReport report{reader.read<uint32_t>()};
       while (reader.get_remaining_size() > 0) report.flows.push_back(reader.read<FlowUsage>());
+      return report;
+    }
+    case 5: {
+      FragmentReport report;
+      while (reader.get_remaining_size() > 0) report.notices.push_back(decode_fragment_notice(reader));
       return report;
     }
     default:

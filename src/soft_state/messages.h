@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "packet/fragment.h"
 #include "session/hint.h"
 
 // Soft state is what nodes tell each other outside the log: losing any of it costs no session. docs/formats.md gives
@@ -84,8 +85,24 @@ struct FlowUsageReport {
   bool operator==(const FlowUsageReport&) const = default;
 };
 
+/// Says that the sending filter holds a fragment, or that the receiving filter is to forward its own.
+struct FragmentNotice {
+  FragmentHeader header;
+  bool is_release = false;
+
+  bool operator==(const FragmentNotice&) const = default;
+};
+
+/// Without notices, it says only that the sending filter reports its fragments.
+struct FragmentReport {
+  std::vector<FragmentNotice> notices;
+
+  bool operator==(const FragmentReport&) const = default;
+};
+
 /// The index of an alternative is its type on the wire.
-using Message = std::variant<HintList, RouteChange, RouteChangeReply, LimitUsageReport, FlowUsageReport>;
+using Message =
+    std::variant<HintList, RouteChange, RouteChangeReply, LimitUsageReport, FlowUsageReport, FragmentReport>;
 
 Bytes encode_message(const Message& message);
 /// Throws DecodeError on malformed input or an unknown type.

@@ -1,4 +1,5 @@
 // Messages of the soft-state channel, and a filter's use of them.
+#include "filter/fragments/fragment_exchange.h"
 #include "filter/limits/usage_exchange.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/unit/filter/test_filter.h"
@@ -34,19 +35,32 @@ void apply_usage(const soft_state::LimitUsageReport& report) {
   }
 }
 
+/// Notices alone make a filter send nothing.
+void apply_notices(const soft_state::FragmentReport& report) {
+  static filter::TestFilter test;
+  test.context.now += std::chrono::seconds(1);
+  filter::FragmentExchange(test.state.fragment_buffer).handle_report(1, report, test.context.now);
+  std::vector<filter::FragmentGroup> groups;
+  test.state.fragment_buffer.sweep_datagrams(test.context.now, 2, groups);
+  SEAWALL_ASSERT(groups.empty());
+}
+
 }  // namespace
 
 std::vector<Bytes> make_seed_inputs() {
   const SessionKey ipv4_key{filter::kPlayer, filter::kServer, 5000, 27015, Transport::kUdp};
   const SessionKey ipv6_key{parse_address("2001:db8:1::2"), parse_address("2001:db8::1"), 5000, 443, Transport::kTcp};
-  return {soft_state::encode_message(soft_state::HintList{{{ipv4_key, HintKind::kProvisionalFlow, 2},
-                                                           {ipv4_key, HintKind::kActiveFlow},
-                                                           {ipv6_key, HintKind::kChallengeAnswer}}}),
-          soft_state::encode_message(soft_state::RouteChange{1}),
-          soft_state::encode_message(soft_state::FlowUsageReport{7, {{1, 2, {3, 4, 5, 6}}}}),
-          soft_state::encode_message(soft_state::RouteChangeReply{1}),
-          soft_state::encode_message(
-              soft_state::LimitUsageReport{{{{filter::kServer, 7}, soft_state::LimitUnit::kBytes, 1000}}})};
+  return {
+      soft_state::encode_message(soft_state::HintList{{{ipv4_key, HintKind::kProvisionalFlow, 2},
+                                                       {ipv4_key, HintKind::kActiveFlow},
+                                                       {ipv6_key, HintKind::kChallengeAnswer}}}),
+      soft_state::encode_message(soft_state::RouteChange{1}),
+      soft_state::encode_message(soft_state::FragmentReport{{{{{filter::kPlayer, filter::kServer, 7}, {0, 8}}},
+                                                             {{{filter::kPlayer, filter::kServer, 7}, {8, 8, true}}}}}),
+      soft_state::encode_message(soft_state::FlowUsageReport{7, {{1, 2, {3, 4, 5, 6}}}}),
+      soft_state::encode_message(soft_state::RouteChangeReply{1}),
+      soft_state::encode_message(
+          soft_state::LimitUsageReport{{{{filter::kServer, 7}, soft_state::LimitUnit::kBytes, 1000}}})};
 }
 
 bool test_input(ByteView input) {
@@ -59,6 +73,7 @@ bool test_input(ByteView input) {
   SEAWALL_ASSERT(soft_state::decode_message(soft_state::encode_message(message)) == message);
   if (const auto* list = std::get_if<soft_state::HintList>(&message)) apply_hints(*list);
   if (const auto* report = std::get_if<soft_state::LimitUsageReport>(&message)) apply_usage(*report);
+  if (const auto* report = std::get_if<soft_state::FragmentReport>(&message)) apply_notices(*report);
   return true;
 }
 

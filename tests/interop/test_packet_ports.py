@@ -73,9 +73,11 @@ def test_fragments_share_the_outer_source_port_of_their_address_pair(cluster: Li
     ports_by_client: list[set[int]] = [set() for _ in range(100)]
     for client, source_ports in enumerate(ports_by_client):
         packet = build_udp(f"203.0.113.{client}", 40000, SERVER, 27015, bytes(56))
-        for fragment_field in ("2000", "0008", "0000"):  # A first fragment, a later one and a whole datagram.
-            fragment = packet[:6] + bytes.fromhex(fragment_field) + packet[8:]
+        # A first fragment, the last one and a whole datagram.
+        fragments = [packet[:6] + bytes.fromhex(field) + packet[8:] for field in ("2000", "0008", "0000")]
+        for fragment in fragments:
             tunnel.sendto(Router.encapsulate(fragment), (MACHINE, VXLAN_PORT))
+        for fragment in fragments:
             datagram, source = tunnel.recvfrom(2000)
             assert datagram.endswith(fragment)
             source_ports.add(source[1])

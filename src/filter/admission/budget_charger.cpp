@@ -191,4 +191,14 @@ bool BudgetCharger::try_charge_challenge(const Candidate& candidate, Rank rank) 
   return true;
 }
 
+bool BudgetCharger::try_charge_site(Rank rank, uint32_t packet_count, uint32_t byte_count) {
+  SiteBudgets::Traffic& budgets = state_.site_budgets.unconfirmed;
+  if (!limiter_.add_charge(budgets.packets, site_limits_.packets_per_second, {rank}, packet_count) ||
+      !limiter_.add_charge(budgets.bytes, site_limits_.bytes_per_second, {rank}, byte_count)) {
+    return false;
+  }
+  limiter_.commit_charges();
+  return true;
+}
+
 }  // namespace seawall::filter

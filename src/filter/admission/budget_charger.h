@@ -86,6 +86,8 @@ class BudgetCharger {
   /// Beyond the limit on weak traffic, an active flow needs a token of the budget of provisional flows too.
   Reason charge_active_flow(const Candidate& candidate, Rank rank, bool exceeds_weak_limit);
   bool try_charge_challenge(const Candidate& candidate, Rank rank);
+  /// Charges packets to the site's budgets only.
+  bool try_charge_site(Rank rank, uint32_t packet_count, uint32_t byte_count);
 
  private:
   /// One flow in 16 of weight 2 competes as weight 1, so that a popular server gets the joins that earn its credit.

@@ -17,20 +17,6 @@ constexpr uint8_t kAdoptionPacketCount = 4;
 /// Up to this debt of the limit on weak traffic, active flows within their guaranteed rate get its tokens.
 constexpr BucketTime kActiveFlowDebtMax = SiteLimit::kBurstDebt * 3 / 2;
 
-/// The values of SharedState::first_fragment_verdicts.
-constexpr uint32_t kFirstFragmentPassed = 0;
-constexpr uint32_t kFirstFragmentDropped = 1;
-
-/// The values of SharedState::incomplete_datagrams.
-constexpr uint32_t kBeforeFirstFragment = 0;
-constexpr uint32_t kAfterFirstFragment = 1;
-
-/// Returns whether the latest first fragment of an address pair passed. A later drop gives its entry Rank::kInvalid.
-bool has_passed_first_fragment(const FlowCache::Flow& pair, FlowCache::Time now) {
-  const std::optional<FlowCache::Entry> entry = pair.touch_entry(now);
-  return entry && entry->priority.rank != Rank::kInvalid;
-}
-
 bool are_tcp_flags_valid(uint8_t flags) {
   if ((flags & kTcpSyn) != 0) return (flags & (kTcpFin | kTcpRst)) == 0;
   return (flags & (kTcpAck | kTcpRst)) != 0;
@@ -161,11 +147,7 @@ Tick FlowAdmission::get_tick() {
 bool FlowAdmission::classify_candidate(Candidate& candidate) {
   const Packet& packet = *candidate.packet;
   if (!packet.has_ports()) [[unlikely]] {
-    if (packet.fragment == Fragment::kLater) {
-      candidate.reason = Reason::kUnrelatedFragment;
-    } else {
-      candidate.reason = packet.is_icmp() ? admit_icmp(candidate) : Reason::kOtherProtocol;
-    }
+    candidate.reason = packet.is_icmp() ? admit_icmp(candidate) : Reason::kOtherProtocol;
     return false;
   }
   if (packet.protocol == kProtocolTcp && !are_tcp_flags_valid(packet.tcp_flags)) {
@@ -448,95 +430,34 @@ Reason FlowAdmission::admit_with_rank(const Candidate& candidate, Rank rank, boo
   state_.insert_entry(candidate.flow_hash, {.priority = {rank, candidate.weight}}, cache_time_);
 }
 
-bool FlowAdmission::is_heavy(const Packet& packet, const rules::ServerLimits& limits, uint64_t hash) {
+bool FlowAdmission::is_heavy(const Packet& packet, const rules::ServerLimits& limits, uint64_t hash, uint32_t count) {
   RateMeter& meter = state_.rate_meter;
   const auto get_flow_limits = [&] { return FlowLimits{limits.get_guaranteed_rate(), limits.get_session_rate_cap()}; };
-  if (countdown_.select_next()) meter.add_sample(hash, packet.ip_length, get_flow_limits(), now_);
-  return meter.is_metered(hash) && meter.measure(hash, packet.ip_length, get_flow_limits(), now_) != FlowRate::kNormal;
-}
-
-void FlowAdmission::record_first_fragment(const Packet& packet) {
-  state_.first_fragment_verdicts.insert_pair(hash_datagram(packet), cache_time_, kFirstFragmentPassed);
-  state_.record_first_fragment(packet.source, packet.destination, cache_time_);
-  const uint64_t pair_hash = hash_pair(packet);
-  if (state_.hinted_fragment_pairs.find_value(pair_hash, cache_time_)) return;
-  state_.hinted_fragment_pairs.insert_pair(pair_hash, cache_time_, 0);
-  new_flows_[new_flow_count_++] = {{packet.source, packet.destination, 0, 0, Transport::kUdp},
-                                   HintKind::kFirstFragment};
-}
-
-void FlowAdmission::record_dropped_datagram(const Packet& packet) {
-  state_.first_fragment_verdicts.insert_pair(hash_datagram(packet), cache_time_, kFirstFragmentDropped);
-  // Otherwise one admitted datagram would let every reordered fragment of a reflector pass.
-  const uint64_t pair_hash = hash_pair(packet);
-  state_.unrelated_fragment_limiter.clear_token_count(pair_hash, cache_time_);
-  const FlowCache::Flow pair = state_.flow_cache.locate_flow(pair_hash);
-  if (has_passed_first_fragment(pair, cache_time_))
-    pair.insert_entry({.priority = {Rank::kInvalid, kWeightMax}}, cache_time_);
-}
-
-bool FlowAdmission::try_drop_incomplete_datagram(const Packet& packet) {
-  const uint64_t datagram_hash = hash_datagram(packet);
-  const std::optional<uint32_t> phase = state_.incomplete_datagrams.find_value(datagram_hash, cache_time_);
-  if (!phase) return false;
-  // The entry is renewed only once, so that it expires even if the sender reuses the identification.
-  if (phase == kBeforeFirstFragment) {
-    state_.incomplete_datagrams.insert_pair(datagram_hash, cache_time_, kAfterFirstFragment);
-  }
-  // The fragments that have passed stay in the server's memory, so their tokens are not refunded.
-  state_.unrelated_fragment_limiter.clear_token_count(hash_pair(packet), cache_time_);
-  state_.unrelated_fragment_limiter.enable_excess_burst(packet.destination, cache_time_);
-  return true;
+  if (countdown_.select_next()) meter.add_sample(hash, packet.ip_length, get_flow_limits(), now_, count);
+  return meter.is_metered(hash) &&
+         meter.measure(hash, packet.ip_length, get_flow_limits(), now_, count) != FlowRate::kNormal;
 }
 
 // Anyone can forge a weak session and then send fragments from its address, so heavy and weak addresses rank lower.
-Reason FlowAdmission::admit_later_fragment(Candidate& candidate) {
-  const uint64_t pair_hash = hash_pair(*candidate.packet);
-  const FlowCache::Flow pair = state_.flow_cache.locate_flow(pair_hash);
-  pair.prefetch();
+Reason FlowAdmission::admit_later_fragments(const Packet& packet, uint32_t count, Reason first_reason) {
+  if (count == 0) return Reason::kFragment;
+  const rules::ServerRef server = rules_->find_server(packet.destination);
+  const rules::ServerLimits& limits = *server.policy->limits;
+  const uint64_t pair_hash = hash_pair(packet);
   const PairLevel level = state_.address_index.find(pair_hash);
-  Rank rank = level >= PairLevel::kStrong ? Rank::kVerified : Rank::kKnownAddress;
-  // A forged first fragment must not affect an address with a session.
-  if (level == PairLevel::kNone) {
-    const uint64_t datagram_hash = hash_datagram(*candidate.packet);
-    const std::optional<uint32_t> verdict = state_.first_fragment_verdicts.find_value(datagram_hash, cache_time_);
-    if (verdict == kFirstFragmentDropped ||
-        state_.incomplete_datagrams.find_value(datagram_hash, cache_time_) == kAfterFirstFragment) {
-      return Reason::kUnrelatedFragment;
-    }
-    rank = verdict || has_passed_first_fragment(pair, cache_time_) ? Rank::kRetry : Rank::kInvalid;
+  Rank rank = first_reason == Reason::kAdmitted ? Rank::kFirstAttempt : Rank::kRetry;
+  if (level == PairLevel::kWeak || first_reason == Reason::kExpectedReply) rank = Rank::kKnownAddress;
+  if (level >= PairLevel::kStrong) rank = Rank::kVerified;
+  if (is_heavy(packet, limits, pair_hash, count)) rank = Rank::kOverAllowance;
+  // One flow's fragments usually reach one filter, which may use more than its equal share while the site has room.
+  const SiteLimit limit(state_.site_limits, {packet.destination, soft_state::LimitKey::kFragmentsCode}, server.index,
+                        {limits.fragment_packets_per_second, UINT32_MAX}, now_, filters_in_use_);
+  const int lead = static_cast<int>(Rank::kOverAllowance) - static_cast<int>(rank);
+  if (limit.get_debt() > SiteLimit::kBurstDebt + lead * (SiteLimit::kDebtMax - SiteLimit::kBurstDebt) / 5) {
+    return Reason::kFragmentBudget;
   }
-  if (rank != Rank::kInvalid && is_heavy(*candidate.packet, *candidate.server.policy->limits, pair_hash)) {
-    rank = level == PairLevel::kNone ? Rank::kOverAllowance : Rank::kFirstAttempt;
-  }
-  charger_.select_budget(candidate, TrafficClass::kFragment);
-  charger_.add_load(candidate);
-  if (rank == Rank::kInvalid) return admit_unrelated_fragment(candidate, pair_hash);
-  // A session's fragments all reach one filter, which may use more than its equal share while the site has room.
-  const SiteLimit limit(state_.site_limits, {candidate.packet->destination, soft_state::LimitKey::kFragmentsCode},
-                        candidate.server.index, {candidate.rate, UINT32_MAX}, now_, filters_in_use_);
-  if (limit.get_debt() <= SiteLimit::kBurstDebt) {
-    candidate.rate = std::min<uint64_t>(uint64_t{candidate.rate} * filters_in_use_, UINT32_MAX);
-  }
-  const Reason reason = charger_.charge_attempt(candidate, rank);
-  if (is_admission(reason)) limit.add_usage(1, 0);
-  return reason;
-}
-
-Reason FlowAdmission::admit_unrelated_fragment(const Candidate& candidate, uint64_t pair_hash) {
-  UnrelatedFragmentLimiter& limiter = state_.unrelated_fragment_limiter;
-  const Address& server = candidate.packet->destination;
-  const uint64_t datagram_hash = hash_datagram(*candidate.packet);
-  const bool has_token = limiter.has_token(server, now_);
-  const bool is_within_limit =
-      has_token || (limiter.has_excess_token(server, pair_hash, datagram_hash, filters_in_use_, now_, cache_time_) &&
-                    !state_.incomplete_datagrams.find_value(datagram_hash, cache_time_));
-  if (!is_within_limit || !is_admission(charger_.charge_attempt(candidate, Rank::kInvalid))) {
-    state_.incomplete_datagrams.insert_pair(datagram_hash, cache_time_, kBeforeFirstFragment);
-    return Reason::kUnrelatedFragment;
-  }
-  if (has_token) limiter.record_started_datagram(datagram_hash, cache_time_);
-  limiter.take_tokens(server, pair_hash, filters_in_use_, now_, cache_time_);
+  if (!charger_.try_charge_site(rank, count, count * packet.ip_length)) return Reason::kSiteBudget;
+  limit.add_usage(count, 0);
   return Reason::kFragment;
 }
 

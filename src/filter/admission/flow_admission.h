@@ -28,19 +28,14 @@ class FlowAdmission {
   }
   void count_skipped_candidates(size_t count) { candidate_count_ += static_cast<int64_t>(count); }
 
-  /// Sets the reason of each candidate, except that later fragments are left to admit_later_fragment.
+  /// Sets the reason of each candidate.
   void classify_candidates(std::span<Candidate> candidates);
 
-  /// Records that a first fragment passed without a session, and adds a hint for the other filters.
-  void record_first_fragment(const Packet& packet);
-  /// Records that a first fragment was dropped, so that its later fragments would only occupy the server's memory.
-  void record_dropped_datagram(const Packet& packet);
-  /// Returns whether an admitted first fragment must be dropped, because a later one of its datagram was. The remaining
-  /// ones are then dropped too. Call it before record_first_fragment, which lets the retransmission pass.
-  bool try_drop_incomplete_datagram(const Packet& packet);
-  Reason admit_later_fragment(Candidate& candidate);
+  /// Charges `count` later fragments like `packet` to the fragment limit, all or none. `first_reason` is that of their
+  /// first fragment.
+  Reason admit_later_fragments(const Packet& packet, uint32_t count, Reason first_reason);
 
-  /// Returns the admissions, challenge answers and first fragments since the last call of clear_new_flows, which each
+  /// Returns the admissions and challenge answers since the last call of clear_new_flows, which each
   /// batch needs.
   std::span<const Hint> get_new_flows() const { return {new_flows_.data(), new_flow_count_}; }
   void clear_new_flows() { new_flow_count_ = 0; }
@@ -66,9 +61,6 @@ class FlowAdmission {
 
   uint64_t hash_pair(const Packet& packet) const {
     return state_.address_index.hash_pair(packet.source, packet.destination);
-  }
-  uint64_t hash_datagram(const Packet& fragment) const {
-    return FragmentCache::hash_fragment(state_.flow_hash, fragment);
   }
   uint64_t hash_allowance(const Candidate& candidate, FlowCache::Evidence evidence) const;
   /// Returns whether `source` may keep Rank::kVerified for a provisional flow whose entry is being renewed.
@@ -97,10 +89,9 @@ class FlowAdmission {
   /// Returns whether the attempt passed without contention. Its provisional flow then has `flow_rank`.
   bool try_admit_unranked(Candidate& candidate, Rank flow_rank = Rank::kFirstAttempt);
   void record_admission(const Candidate& candidate, Rank rank);
-  /// Meters the packet under `hash`. Returns whether that flow or address exceeds the guaranteed rate of `limits`.
-  bool is_heavy(const Packet& packet, const rules::ServerLimits& limits, uint64_t hash);
-  /// Decides a later fragment from an unknown address, whose budget is selected.
-  Reason admit_unrelated_fragment(const Candidate& candidate, uint64_t pair_hash);
+  /// Meters `count` packets like `packet` under `hash`. Returns whether that flow or address exceeds the guaranteed
+  /// rate of `limits`.
+  bool is_heavy(const Packet& packet, const rules::ServerLimits& limits, uint64_t hash, uint32_t count = 1);
   Reason admit_icmp(Candidate& candidate);
 
   RefusalCache refusal_cache_;
@@ -123,7 +114,7 @@ class FlowAdmission {
   size_t look_up_count_ = 0;
   size_t new_flow_count_ = 0;
   std::array<SourceLookUp, kCandidateCountMax> look_ups_{};
-  std::array<Hint, 2 * kCandidateCountMax> new_flows_{};  ///< A first fragment can cause two hints.
+  std::array<Hint, kCandidateCountMax> new_flows_{};
 };
 
 }  // namespace seawall::filter

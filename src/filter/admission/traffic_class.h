@@ -22,7 +22,6 @@ enum class TrafficClass : uint8_t {
   kOutOfStateReply,  ///< TCP without SYN to a closed ephemeral port.
 
   kReply,  ///< UDP to a closed ephemeral port.
-  kFragment,
   kIcmp,
   kChallenge,
   // Flows that have an entry in the FlowCache, in the order of its kinds.
@@ -49,7 +48,6 @@ inline constexpr auto kTrafficClasses = std::to_array<TrafficClassTraits>({
     {&rules::ServerLimits::syn_ack_packets_per_second, false, Reason::kReply, Reason::kReplyBudget},
     {&rules::ServerLimits::out_of_state_packets_per_second, false, Reason::kOutOfState, Reason::kOutOfStateBudget},
     {&rules::ServerLimits::reply_packets_per_second, false, Reason::kReply, Reason::kReplyBudget},
-    {&rules::ServerLimits::fragment_packets_per_second, false, Reason::kFragment, Reason::kFragmentBudget},
     {&rules::ServerLimits::icmp_packets_per_second, false, Reason::kIcmp, Reason::kIcmpBudget},
     {&rules::ServerLimits::challenges_per_second, true, Reason::kChallenged, Reason::kFlowBudget},
     {&rules::ServerLimits::packets_per_second, true, Reason::kProvisional, Reason::kPacketBudget, 3},

@@ -92,19 +92,21 @@ void RateMeter::start_metering(uint64_t flow_hash, size_t way, BucketTime now) {
   tags_[get_set_index(flow_hash)][way].store(get_tag(flow_hash), std::memory_order_relaxed);
 }
 
-void RateMeter::add_sample(uint64_t flow_hash, uint32_t size, const FlowLimits& limits, BucketTime now) {
+void RateMeter::add_sample(uint64_t flow_hash, uint32_t size, const FlowLimits& limits, BucketTime now,
+                           uint32_t count) {
   const size_t way = find_or_insert_way(flow_hash, now);
   if (way == kWayCount) return;
   if (tags_[get_set_index(flow_hash)][way].load(std::memory_order_relaxed) == 0) {
     Meter& meter = cells_[get_set_index(flow_hash)][way].guaranteed;
-    meter.add_packets(SampleCountdown::kPeriod, size, limits.guaranteed, now);
+    meter.add_packets(SampleCountdown::kPeriod * count, size, limits.guaranteed, now);
     if (meter.get_debt(now) <= kSuspectDebt) return;
     start_metering(flow_hash, way, now);
   }
   keep_suspects(now);
 }
 
-FlowRate RateMeter::measure(uint64_t flow_hash, uint32_t size, const FlowLimits& limits, BucketTime now) {
+FlowRate RateMeter::measure(uint64_t flow_hash, uint32_t size, const FlowLimits& limits, BucketTime now,
+                            uint32_t count) {
   const size_t way = find_way(flow_hash);
   if (way == kWayCount) return FlowRate::kNormal;
   Cell& cell = cells_[get_set_index(flow_hash)][way];
@@ -122,8 +124,8 @@ FlowRate RateMeter::measure(uint64_t flow_hash, uint32_t size, const FlowLimits&
   keep_suspects(now);
   if (cell.cap.get_debt(now) > kExcessDebt) return FlowRate::kOverCap;
   const bool is_shared = now < cell.shared_until.load(std::memory_order_relaxed);
-  cell.cap.add_packets(1, size, limits.cap, now, is_shared);
-  if (debt <= kExcessDebt) cell.guaranteed.add_packets(1, size, limits.guaranteed, now, is_shared);
+  cell.cap.add_packets(count, size, limits.cap, now, is_shared);
+  if (debt <= kExcessDebt) cell.guaranteed.add_packets(count, size, limits.guaranteed, now, is_shared);
   if (is_shared) report_usage(flow_hash, cell);
   if (debt > kExcessDebt) return FlowRate::kExcess;
   return debt > kHeavyDebt ? FlowRate::kHeavy : FlowRate::kNormal;

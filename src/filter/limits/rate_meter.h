@@ -82,10 +82,10 @@ class RateMeter {
 
   void prefetch_tags(uint64_t flow_hash) const { prefetch_memory(&tags_[get_set_index(flow_hash)]); }
 
-  /// Records a packet that SampleCountdown selected.
-  void add_sample(uint64_t flow_hash, uint32_t size, const FlowLimits& limits, BucketTime now);
-  /// Records a packet for which is_metered is true.
-  FlowRate measure(uint64_t flow_hash, uint32_t size, const FlowLimits& limits, BucketTime now);
+  /// Records a packet, or a datagram of `count` fragments, that SampleCountdown selected.
+  void add_sample(uint64_t flow_hash, uint32_t size, const FlowLimits& limits, BucketTime now, uint32_t count = 1);
+  /// The same for any packet or datagram for which is_metered is true.
+  FlowRate measure(uint64_t flow_hash, uint32_t size, const FlowLimits& limits, BucketTime now, uint32_t count = 1);
 
   /// Tells the other filters that this one receives the flow. A full queue drops it.
   void report_sample(uint64_t flow_hash, uint64_t rule_version) {

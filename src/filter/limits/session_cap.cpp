@@ -47,7 +47,7 @@ void SessionCap::begin_batch(const BatchContext& context) {
       std::ranges::any_of(spec.profiles, [](const auto& named) { return named.second.has_session_cap(); });
 }
 
-bool SessionCap::is_capped(const Packet& packet, const FragmentCache::Session& session, bool is_sampled) {
+bool SessionCap::is_capped(const Packet& packet, const SessionPackets& session, bool is_sampled) {
   const bool is_weak = session.proof != ProofLevel::kStrong;
   if (!is_weak && !caps_all_sessions_ && !(has_profile_caps_ && packet.protocol == kProtocolUdp)) return false;
   const rules::ServerRef server = rules_->find_server(packet.destination);
@@ -71,25 +71,26 @@ bool SessionCap::is_capped(const Packet& packet, const FragmentCache::Session& s
   RateMeter& meter = state_.rate_meter;
   if (is_sampled && may_reach_another_filter(packet)) meter.report_sample(session.flow_hash, rule_version_);
   if (has_suspects_ && meter.is_metered(session.flow_hash)) {
-    const FlowRate rate = meter.measure(session.flow_hash, packet.ip_length, get_flow_limits(), now_);
+    const FlowRate rate = meter.measure(session.flow_hash, packet.ip_length, get_flow_limits(), now_, session.count);
     if (rate == FlowRate::kOverCap && fixed_cap) return true;
     if (is_weak && (rate != FlowRate::kNormal || needs_exact_count(limits, packet, filters_in_use_))) {
       const SiteLimit limit = find_limit();
       if (rate >= FlowRate::kExcess && limit.get_debt() > SiteLimit::kBurstDebt) return true;
-      limit.add_usage(1, packet.ip_length);
+      limit.add_usage(session.count, session.count * packet.ip_length);
       return false;
     }
   }
   if (!is_sampled) return false;
   if (is_weak) {
     const SiteLimit limit = find_limit();
-    limit.add_usage(SampleCountdown::kPeriod, SampleCountdown::kPeriod * packet.ip_length, /*is_estimate=*/true);
+    const uint32_t estimated_count = SampleCountdown::kPeriod * session.count;
+    limit.add_usage(estimated_count, estimated_count * packet.ip_length, /*is_estimate=*/true);
     if (limit.exceeds_equal_share() || needs_exact_count(limits, packet, filters_in_use_)) {
-      meter.add_sample(session.flow_hash, packet.ip_length, get_flow_limits(), now_);
+      meter.add_sample(session.flow_hash, packet.ip_length, get_flow_limits(), now_, session.count);
       return false;
     }
   }
-  if (fixed_cap) meter.add_sample(session.flow_hash, packet.ip_length, {cap, cap}, now_);
+  if (fixed_cap) meter.add_sample(session.flow_hash, packet.ip_length, {cap, cap}, now_, session.count);
   return false;
 }
 

@@ -4,6 +4,14 @@
 
 namespace seawall::filter {
 
+/// One packet of a session, or the `count` fragments of one datagram.
+struct SessionPackets {
+  uint64_t flow_hash;
+  ProofLevel proof;
+  uint16_t server_port;
+  uint32_t count = 1;
+};
+
 /// One worker's application of the per-session rate cap and of the limit on weak traffic.
 ///
 /// Packets within a session's guaranteed rate always pass, and sampling estimates their traffic. The weak quota keeps
@@ -19,7 +27,7 @@ class SessionCap {
 
   /// Returns whether a packet of an established session must be dropped. Only two kinds of packet need the call: those
   /// that a SampleCountdown selects, and while has_suspects() those of RateMeter's suspects.
-  bool is_capped(const Packet& packet, const FragmentCache::Session& session, bool is_sampled);
+  bool is_capped(const Packet& packet, const SessionPackets& session, bool is_sampled);
 
  private:
   SharedState& state_;

@@ -86,10 +86,7 @@ std::span<const ByteView> LoadShedder::select_datagrams(std::span<const ByteView
     if (context.overload_level < OverloadLevel::kQuietServicesOnly) select_by_flow(context);
   }
   if (has_few_misses_) return datagrams;
-  if (has_portless_or_fragments_) {
-    record_first_fragments(context.now);
-    select_portless_packets(context);
-  }
+  if (has_portless_packets_) select_portless_packets(context);
   return collect_kept_datagrams(datagrams);
 }
 
@@ -194,7 +191,7 @@ template <bool NeedsTargets>
 
 [[gnu::noinline]] void LoadShedder::parse_other_datagrams(const ByteView* datagrams) {
   const KeyedHash& hash = state_.table.get_key_hash();
-  has_portless_or_fragments_ = false;
+  has_portless_packets_ = false;
   for (const uint16_t index : Indexes(parsed_indexes_.data(), std::exchange(parsed_count_, 0))) {
     Packet& packet = packets_[index];
     const auto store_key = [&](const Packet& parsed) __attribute__((always_inline)) {
@@ -220,20 +217,8 @@ template <bool NeedsTargets>
     }
     parsed_indexes_[parsed_count_++] = index;
     ip_lengths_[index] = packet.ip_length;
-    has_portless_or_fragments_ =
-        has_portless_or_fragments_ || !packet.has_ports() || packet.fragment != Fragment::kNone;
+    has_portless_packets_ = has_portless_packets_ || !packet.has_ports();
     if (packet.has_ports()) store_key(packet);
-  }
-}
-
-// The Filter may see them only after their later fragments have been here.
-void LoadShedder::record_first_fragments(Instant now) {
-  for (const uint16_t index : Indexes(parsed_indexes_.data(), parsed_count_)) {
-    const Packet& packet = packets_[index];
-    if (packet.fragment != Fragment::kFirst || !lookup_results_[index]) continue;
-    state_.fragment_cache.insert_session(FragmentCache::hash_fragment(state_.flow_hash, packet),
-                                         {keys_[index].hash, lookup_results_[index].proof, packet.destination_port},
-                                         now);
   }
 }
 
@@ -371,15 +356,13 @@ inline bool LoadShedder::select_miss(const ServiceCounter& counter, uint32_t sam
 }
 
 [[gnu::noinline]] void LoadShedder::select_portless_packets(const BatchContext& context) {
-  const FragmentCache& fragments = state_.fragment_cache;
   for (const uint16_t index : Indexes(parsed_indexes_.data(), parsed_count_)) {
     const Packet& packet = packets_[index];
     if (packet.has_ports()) continue;
     const rules::CompiledPrefix* prefix = context.rules->find_prefix(packet.destination);
     const auto may_have_session = [&] {
       return packet.fragment == Fragment::kLater &&
-             (state_.address_index.find(packet.source, packet.destination) != PairLevel::kNone ||
-              fragments.find_session(FragmentCache::hash_fragment(state_.flow_hash, packet), context.now));
+             state_.address_index.find(packet.source, packet.destination) != PairLevel::kNone;
     };
     const auto find_counter = [&] {
       const uint32_t server_index = context.rules->find_server(*prefix, packet.destination).index;

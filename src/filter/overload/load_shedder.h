@@ -71,7 +71,6 @@ class LoadShedder {
   /// For the last level: keeps the packets of sessions and of quiet addresses.
   void select_by_address();
   void credit_hit(const ServiceCounter& counter);
-  void record_first_fragments(Instant now);
   void select_portless_packets(const BatchContext& context);
   /// Keeps the unselected_ packets that belong to admitted flows or are retries, and records the other attempts.
   void select_by_flow(const BatchContext& context);
@@ -116,7 +115,7 @@ class LoadShedder {
   PerPacket<uint16_t> unselected_{};
   size_t parsed_count_ = 0;
   size_t unselected_count_ = 0;
-  bool has_portless_or_fragments_ = false;
+  bool has_portless_packets_ = false;
   PerPacket<ServiceCounter> service_counters_{};
 
   // By index in the batch.

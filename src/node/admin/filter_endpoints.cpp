@@ -91,7 +91,9 @@ Bytes encapsulate_frame(ByteView frame) {
 nlohmann::json explain_frame(ByteView frame, filter::Filter& filter, const filter::BatchContext& context,
                              const SessionTable& table) {
   const Bytes datagram = encapsulate_frame(frame);
-  const filter::Verdict verdict = filter.classify_batch(std::array{ByteView(datagram)}, context)[0];
+  filter::BatchContext frame_context = context;
+  frame_context.holds_fragments = false;
+  const filter::Verdict verdict = filter.classify_batch(std::array{ByteView(datagram)}, frame_context)[0];
   const filter::NamedVerdict named = filter::name_verdict(verdict, context.rules);
   nlohmann::json explanation{{"verdict", to_string(named.disposition)},
                              {"reason", named.reason},

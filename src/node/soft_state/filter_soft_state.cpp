@@ -16,21 +16,6 @@ constexpr std::array kHintKindNames{"expected_reply", "active_flow", "provisiona
 
 bool is_challenge_answer(const Hint& hint) { return hint.kind == HintKind::kChallengeAnswer; }
 
-/// Moves the hints of `kind` from `flows` to `log`, which sends them without a route change. Returns whether there were
-/// any.
-bool stream_hints(HintKind kind, std::vector<Hint>& flows, soft_state::HandoverLog& log, const Context& context) {
-  const auto has_kind = [kind](const Hint& hint) { return hint.kind == kind; };
-  std::vector<Hint> hints;
-  std::ranges::copy_if(flows, std::back_inserter(hints), has_kind);
-  const bool has_hints = std::erase_if(flows, has_kind) != 0;
-  if (has_hints) {
-    log.start_streaming(context.now);
-    log.append_flows(std::move(hints), context);
-  }
-  log.send_flows(context);
-  return has_hints;
-}
-
 }  // namespace
 
 void FilterSoftStateQueues::push_flows(std::span<const Hint> flows) {
@@ -52,6 +37,8 @@ void FilterSoftState::handle_message(NodeId source, const soft_state::Message& m
     context.send_message(soft_state::NodeSet().set(source), soft_state::RouteChangeReply{request->request_id});
   } else if (const auto* reply = std::get_if<soft_state::RouteChangeReply>(&message)) {
     announcer_.handle_reply(source, *reply);
+  } else if (const auto* report = std::get_if<soft_state::FragmentReport>(&message)) {
+    fragment_exchange_.handle_report(source, *report, context.now);
   } else if (const auto* usage = std::get_if<soft_state::FlowUsageReport>(&message)) {
     usage_exchange_.handle_report(source, *usage, context);
   } else {
@@ -62,6 +49,7 @@ void FilterSoftState::handle_message(NodeId source, const soft_state::Message& m
 Duration FilterSoftState::send_pending(const Context& context) {
   send_new_flows(context);
   advance_route_changes(context);
+  fragment_exchange_.send_reports(context);
   usage_exchange_.send_reports(context);
   return handover_log_.is_streaming(context.now) ? kStreamingInterval : kPollInterval;
 }
@@ -69,8 +57,14 @@ Duration FilterSoftState::send_pending(const Context& context) {
 void FilterSoftState::send_new_flows(const Context& context) {
   std::vector<Hint> flows;
   for (FilterSoftStateQueues& queues : queues_) queues.new_flows.pop(std::back_inserter(flows));
-  if (stream_hints(HintKind::kChallengeAnswer, flows, answer_log_, context)) answer_time_ = context.now;
-  stream_hints(HintKind::kFirstFragment, flows, fragment_log_, context);
+  std::vector<Hint> answers;
+  std::ranges::copy_if(flows, std::back_inserter(answers), is_challenge_answer);
+  if (std::erase_if(flows, is_challenge_answer) != 0) {
+    answer_time_ = context.now;
+    answer_log_.start_streaming(context.now);
+    answer_log_.append_flows(std::move(answers), context);
+  }
+  answer_log_.send_flows(context);
   handover_log_.append_flows(std::move(flows), context);
   handover_log_.send_flows(context);
 }

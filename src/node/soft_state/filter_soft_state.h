@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "filter/counters.h"
+#include "filter/fragments/fragment_exchange.h"
 #include "filter/limits/usage_exchange.h"
 #include "filter/shared_state.h"
 #include "node/soft_state/soft_state_handler.h"
@@ -61,11 +62,10 @@ class FilterSoftState final : public SoftStateHandler {
   soft_state::HandoverLog handover_log_;
   /// It always streams: Linux gives each IPv6 SYN a new flow label, so the next one may reach any filter.
   soft_state::HandoverLog answer_log_;
-  /// It always streams too: a router may hash a first fragment by its ports, and later ones by their addresses.
-  soft_state::HandoverLog fragment_log_;
   Instant answer_time_ = Instant::min();
   soft_state::RouteAnnouncer announcer_;
   filter::UsageExchange usage_exchange_{state_.rate_meter, state_.site_limits};
+  filter::FragmentExchange fragment_exchange_{state_.fragment_buffer};
   bool was_serving_ = false;
   bool is_loading_ = true;
   std::atomic<Handover> handover_ = Handover::kIdle;

@@ -22,7 +22,9 @@ uint64_t count_shed_packets(const filter::Filter& filter) {
 
 void FilterWorker::run(WorkerHandle& handle) {
   while (handle.is_running()) {
-    const std::span<const Datagram> datagrams = port_->receive(WorkerHandle::kReceiveTimeoutMax);
+    const std::span<const Datagram> datagrams =
+        port_->receive(fragment_buffer_.is_empty() ? Duration(WorkerHandle::kReceiveTimeoutMax)
+                                                   : filter::FragmentBuffer::kSweepInterval);
     const uint64_t previous_shed_count = count_shed_packets(filter_);
     process_datagrams(datagrams, handle.begin_batch(datagrams.size()));
     handle.report_backlog_age(port_->get_backlog_age());
@@ -53,11 +55,34 @@ void FilterWorker::process_datagrams(std::span<const Datagram> datagrams, const 
       process_run(resumed_datagrams_, view);
     }
   }
+  if (!fragment_buffer_.is_empty()) sweep_fragments(view);
+}
+
+void FilterWorker::sweep_fragments(const BatchView& view) {
+  std::vector<filter::FragmentGroup> groups;
+  fragment_buffer_.sweep_datagrams(context_.now, context_.filters_in_use, groups);
+  for (std::span remaining(groups); !remaining.empty();) {
+    context_.next_hop = remaining.front().next_hop;
+    const auto end =
+        std::ranges::find_if(remaining, [&](const auto& group) { return group.next_hop != context_.next_hop; });
+    process_verdicts(filter_.classify_fragment_groups({remaining.begin(), end}, context_), view);
+    send_output();
+    remaining = {end, remaining.end()};
+  }
+  if (fragment_buffer_.has_queued_notices()) soft_state_queues_.wakeup.notify();
+}
+
+void FilterWorker::send_output() {
+  if (output_count_ != 0) {
+    port_->send_flows({output_.data(), output_count_}, {output_flow_hashes_.data(), output_count_}, context_.next_hop);
+    send_failure_count_.set(port_->get_counters().send_failure_count);
+  }
+  output_count_ = 0;
+  filter_.free_fragments();
 }
 
 void FilterWorker::process_run(std::span<const Datagram> datagrams, const BatchView& view) {
   deferred_datagrams_.clear();
-  output_count_ = 0;
   std::array<ByteView, filter::Filter::kBatchSizeMax> batch;
   size_t batch_size = 0;
   const Endpoint* run_next_hop = nullptr;
@@ -76,6 +101,7 @@ void FilterWorker::process_run(std::span<const Datagram> datagrams, const BatchV
         continue;
       }
       run_next_hop = next_hop;
+      context_.next_hop = *next_hop;
       accepted_source = datagram.source;
     }
     batch[batch_size++] = datagram.payload;
@@ -83,9 +109,7 @@ void FilterWorker::process_run(std::span<const Datagram> datagrams, const BatchV
   }
   if (batch_size != 0) process_batch({batch.data(), batch_size}, view);
   classify_pending_datagrams(view);
-  if (run_next_hop == nullptr || output_count_ == 0) return;
-  port_->send_flows({output_.data(), output_count_}, {output_flow_hashes_.data(), output_count_}, *run_next_hop);
-  send_failure_count_.set(port_->get_counters().send_failure_count);
+  send_output();
 }
 
 void FilterWorker::process_batch(std::span<const ByteView> datagrams, const BatchView& view) {
@@ -109,7 +133,11 @@ void FilterWorker::classify_pending_datagrams(const BatchView& view) {
 }
 
 void FilterWorker::classify_datagrams(std::span<const ByteView> datagrams, const BatchView& view) {
-  const std::span<const filter::Verdict> verdicts = filter_.classify_batch(datagrams, context_);
+  process_verdicts(filter_.classify_batch(datagrams, context_), view);
+}
+
+void FilterWorker::process_verdicts(std::span<const filter::Verdict> verdicts, const BatchView& view) {
+  const std::span<const ByteView> datagrams = filter_.get_datagrams();
   shedder_.record_allowed_packets(filter_, verdicts, context_);
   traffic_sampler_.sample_batch(datagrams, verdicts, context_.rules, context_.now);
   if (const auto flows = filter_.get_new_flows(); !flows.empty()) {
@@ -122,10 +150,11 @@ void FilterWorker::classify_datagrams(std::span<const ByteView> datagrams, const
   if (output_.size() < output_count_ + datagrams.size()) {
     output_.resize(2 * (output_count_ + datagrams.size()));
     output_flow_hashes_.resize(output_.size());
+    forwarded_indexes_.resize(output_.size());
   }
-  ByteView* output = &output_[output_count_];
-  uint32_t* flow_hashes = &output_flow_hashes_[output_count_];
-  // The view refers to Datagram::payload, which is writable.
+  ByteView* output = output_.data() + output_count_;
+  uint32_t* flow_hashes = output_flow_hashes_.data() + output_count_;
+  // The view refers to Datagram::payload or to a released fragment, which are writable.
   const auto get_datagram = [datagrams](size_t index) {
     return std::span(const_cast<uint8_t*>(datagrams[index].data()), datagrams[index].size());
   };
@@ -137,14 +166,13 @@ void FilterWorker::classify_datagrams(std::span<const ByteView> datagrams, const
   };
 
   // Verdicts alternate unpredictably, so the forwarded datagrams are selected without a branch.
-  std::array<uint16_t, filter::Filter::kBatchSizeMax>
-      forwarded_indexes;  // NOLINT(*-member-init): written before it is read
+  uint32_t* const forwarded_indexes = forwarded_indexes_.data();
   size_t forwarded_count = 0;
   for (size_t index = 0; index < verdicts.size(); ++index) {
-    forwarded_indexes[forwarded_count] = static_cast<uint16_t>(index);
+    forwarded_indexes[forwarded_count] = static_cast<uint32_t>(index);
     forwarded_count += static_cast<size_t>(verdicts[index].is_forwarded());
   }
-  const std::span forwarded(forwarded_indexes.data(), forwarded_count);
+  const std::span forwarded(forwarded_indexes, forwarded_count);
   for (const size_t index : forwarded) output_hasher_.record_packet(filter_.get_packet(index), context_.now);
   for (const size_t index : forwarded) {
     // Local bypass passes datagrams that are too short to have MAC addresses.

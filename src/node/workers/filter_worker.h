@@ -25,6 +25,7 @@ class FilterWorker {
   FilterWorker(filter::SharedState& state, const filter::SamplerRegistry& registry,
                FilterSoftStateQueues& soft_state_queues, std::unique_ptr<DatagramPort> port)
       : port_(std::move(port)),
+        fragment_buffer_(state.fragment_buffer),
         filter_(state),
         shedder_(state, filter_.get_verdict_counters()),
         output_hasher_(state.address_index),
@@ -53,11 +54,16 @@ class FilterWorker {
   /// Sheds load if necessary. What remains is classified once it fills a batch.
   void process_batch(std::span<const ByteView> datagrams, const BatchView& view);
   void classify_pending_datagrams(const BatchView& view);
-  /// Classifies `datagrams` and appends what must be sent to the output.
   void classify_datagrams(std::span<const ByteView> datagrams, const BatchView& view);
+  /// Samples the filter's last batch, and appends what must be sent to the output.
+  void process_verdicts(std::span<const filter::Verdict> verdicts, const BatchView& view);
+  void sweep_fragments(const BatchView& view);
+  /// Sends to `context_.next_hop`.
+  void send_output();
 
   std::unique_ptr<DatagramPort> port_;
   InputAgeMonitor input_age_monitor_;
+  filter::FragmentBuffer& fragment_buffer_;
   filter::Filter filter_;
   filter::LoadShedder shedder_;
   filter::OutputHasher output_hasher_;
@@ -81,6 +87,7 @@ class FilterWorker {
   std::vector<ByteView> output_;
   std::vector<uint32_t> output_flow_hashes_;
   size_t output_count_ = 0;
+  std::vector<uint32_t> forwarded_indexes_;  ///< Of one batch.
 };
 
 }  // namespace seawall

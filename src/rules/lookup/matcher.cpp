@@ -104,9 +104,18 @@ Matcher::ValueDimension build_range_dimension(Matches matches, std::vector<Range
   return builder.build_dimension();
 }
 
-bool matches_kind(const Match& match, uint32_t kind) {
+/// A first fragment stands for its datagram, so a rule that restricts later ones applies to it. Only block rules see
+/// the later ones themselves.
+FragmentMatch get_fragment_match(const Rule& rule) {
+  const bool is_widened =
+      rule.match.fragment == FragmentMatch::kLater && rule.action != Action::kAllow && rule.action != Action::kBlock;
+  return is_widened ? FragmentMatch::kAnyFragment : rule.match.fragment;
+}
+
+bool matches_kind(const Rule& rule, uint32_t kind) {
+  const Match& match = rule.match;
   const auto fragment = static_cast<Fragment>(kind / Matcher::kKindStride);
-  if ((static_cast<uint32_t>(match.fragment) >> static_cast<uint32_t>(fragment) & 1) == 0) return false;
+  if ((static_cast<uint32_t>(get_fragment_match(rule)) >> static_cast<uint32_t>(fragment) & 1) == 0) return false;
   kind %= Matcher::kKindStride;
   const auto protocol = static_cast<uint8_t>(kind >= Matcher::kTcpKindBase ? kProtocolTcp : kind);
   const bool has_ports = Packet{.protocol = protocol, .fragment = fragment}.has_ports();
@@ -117,10 +126,11 @@ bool matches_kind(const Match& match, uint32_t kind) {
          std::ranges::any_of(match.protocols, [&](const Range& range) { return range.contains(protocol); });
 }
 
-Matcher::ValueDimension build_kind_dimension(Matches matches) {
+Matcher::ValueDimension build_kind_dimension(const Spec& spec, const std::vector<uint32_t>& rule_indexes,
+                                             Matches matches) {
   ValueDimensionBuilder builder(matches, 3 * Matcher::kKindStride);
   for (uint32_t position = 0; position < matches.size(); ++position) {
-    builder.add_values(position, [&](uint32_t kind) { return matches_kind(*matches[position], kind); });
+    builder.add_values(position, [&](uint32_t kind) { return matches_kind(spec.rules[rule_indexes[position]], kind); });
   }
   return builder.build_dimension();
 }
@@ -297,7 +307,7 @@ Matcher::Matcher(const Spec& spec, std::vector<uint32_t> rule_indexes) : rule_in
     payload_matches_.push_back(match.payload.empty() ? nullptr : &match);
   }
   row_size_ = get_row_size(matches);
-  kind_ = build_kind_dimension(matches);
+  kind_ = build_kind_dimension(spec, rule_indexes_, matches);
   source_ = build_address_dimension(spec, matches, &Match::source);
   destination_ = build_address_dimension(spec, matches, &Match::destination);
   source_port_ = build_range_dimension(matches, &Match::source_ports, UINT16_MAX + 1);

@@ -2,7 +2,7 @@
 #include <numeric>
 
 #include "filter/limits/usage_exchange.h"
-#include "tests/unit/filter/test_filter.h"
+#include "tests/unit/filter/fragment_site.h"
 #include "tests/unit/soft_state/test_context.h"
 
 namespace seawall::filter {
@@ -19,6 +19,7 @@ class TestSite {
  public:
   struct Node {
     TestFilter test;
+    Instant sweep_time;  ///< Runs ahead, so that each fragment gets a sweep of its own.
     soft_state::TestContext context;
     UsageExchange exchange{test.state.rate_meter, test.state.site_limits};
     Bytes datagram;
@@ -45,8 +46,12 @@ class TestSite {
       PacketSpec packet = make_udp(make_spoofed_address(id), 5000);
       packet.payload = payload;
       nodes[id].test.add_session(packet, ProofLevel::kWeak);
-      packet.fragment_offset = uses_fragments ? 1480 : 0;
       nodes[id].datagram = build_datagram(packet);
+      if (!uses_fragments) continue;
+      // Beside a silent filter, the fragments of an address with a session count towards the fragment limit.
+      nodes[id].datagram = build_fragments(packet, 0, 2, 64)[1];
+      nodes[id].test.context.holds_fragments = true;
+      nodes[id].test.state.fragment_buffer.set_silent_filter(true);
     }
   }
 
@@ -111,8 +116,21 @@ class TestSite {
     soft_state::Message message;
   };
 
+  static bool send_fragment(Node& node) {
+    TestFilter& test = node.test;
+    uint8_t* identification = &node.datagram[kDatagramIpOffset + 4];
+    store_big_endian_16(identification, load_big_endian_16(identification) + 1);
+    test.filter.free_fragments();
+    test.filter.classify_batch(std::array{ByteView(node.datagram)}, test.context);
+    std::vector<FragmentGroup> groups;
+    node.sweep_time = std::max(node.sweep_time + FragmentBuffer::kSweepInterval, test.context.now);
+    test.state.fragment_buffer.sweep_datagrams(node.sweep_time, 1, groups);
+    return test.filter.classify_fragment_groups(groups, test.context).front().is_forwarded();
+  }
+
   bool send_packet(Node& node) {
     node.test.context.now = now_;
+    if (node.test.context.holds_fragments) return send_fragment(node);
     if (!node.datagram.empty()) return node.test.classify_datagram(node.datagram).is_forwarded();
     const SiteLimit limit(node.test.state.site_limits, {kServer}, node.test.context.rules->find_server(kServer).index,
                           {static_cast<uint32_t>(packets_per_second_max), UINT32_MAX}, to_bucket_time(now_),

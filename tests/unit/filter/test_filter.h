@@ -101,7 +101,8 @@ class TestFilter {
   SharedState state;
   Filter filter{state};
   std::unique_ptr<LoadShedder> shedder;  ///< Only tests of overload set it.
-  BatchContext context{Instant{std::chrono::hours(1)}};
+  /// Each fragment gets a verdict at once. FragmentSite tests what becomes of its datagram.
+  BatchContext context{.now = Instant{std::chrono::hours(1)}, .holds_fragments = false};
 
  private:
   std::unique_ptr<rules::RuleSet> rules_;

@@ -12,7 +12,10 @@ TEST(FilterSoftState, SendsChallengeAnswersButNoProvisionalFlowsWithoutARouteCha
   context.other_filters = 0b110;
   FilterSoftState soft_state(test.state);
   FilterSoftStateQueues& queues = soft_state.add_worker();
-  for (int step = 0; step < 10; ++step, context.now += 1s) soft_state.send_pending(context);
+  for (int step = 0; step < 10; ++step) {
+    context.now += 1s;
+    soft_state.send_pending(context);
+  }
   context.sent_messages.clear();
   const Hint answer{make_key(1), HintKind::kChallengeAnswer};
   queues.new_flows.push({make_key(2), HintKind::kProvisionalFlow});
@@ -21,19 +24,12 @@ TEST(FilterSoftState, SendsChallengeAnswersButNoProvisionalFlowsWithoutARouteCha
   for (const NodeId target : {1, 2}) EXPECT_EQ(context.sent_messages[target], std::vector<Message>{HintList{{answer}}});
 }
 
-TEST(FilterSoftState, SendsFirstFragmentHintsWithoutARouteChange) {
+TEST(FilterSoftState, AcceptsTheFirstFragmentHintsOfTheEarlierRelease) {
   filter::TestFilter test;
-  TestContext context;
-  context.other_filters = 0b10;
   FilterSoftState soft_state(test.state);
-  FilterSoftStateQueues& queues = soft_state.add_worker();
-  for (int step = 0; step < 10; ++step, context.now += 1s) soft_state.send_pending(context);
-  context.sent_messages.clear();
-  const Hint hint{make_key(1), HintKind::kFirstFragment};
-  queues.new_flows.push(hint);
-  for (int step = 0; step < 2; ++step) soft_state.send_pending(context);
-  ASSERT_EQ(context.sent_messages[1], std::vector<Message>{HintList{{hint}}});
-  EXPECT_NO_THROW(soft_state.handle_message(1, context.sent_messages[1][0], context));
+  const SessionKey key = filter::TestFilter::make_key(filter::make_udp(filter::kPlayer, 5000));
+  soft_state.handle_message(1, HintList{{{key, HintKind::kFirstFragment}}}, {.now = test.context.now});
+  EXPECT_EQ(test.get_reason(filter::make_udp(filter::kPlayer, 5000)), filter::Reason::kAdmitted);
 }
 
 }  // namespace

@@ -68,7 +68,11 @@ std::vector<uint32_t> find_matches_naively(const Spec& spec, const Packet& packe
   std::vector<uint32_t> indexes;
   for (uint32_t index = 0; index < spec.rules.size(); ++index) {
     const Rule& rule = spec.rules[index];
-    if ((rule.action == Action::kBlock) == is_block && meets_match(spec, rule.match, packet)) indexes.push_back(index);
+    Match match = rule.match;
+    if (match.fragment == FragmentMatch::kLater && !is_block && rule.action != Action::kAllow) {
+      match.fragment = FragmentMatch::kAnyFragment;
+    }
+    if ((rule.action == Action::kBlock) == is_block && meets_match(spec, match, packet)) indexes.push_back(index);
   }
   return indexes;
 }

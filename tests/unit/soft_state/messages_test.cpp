@@ -8,6 +8,7 @@ TEST(SoftStateMessages, SurviveTheEncodingAndRefuseTruncation) {
   for (const Message& message :
        std::vector<Message>{HintList{{{make_key(1), HintKind::kActiveFlow}, {ipv6_key, HintKind::kProvisionalFlow, 7}}},
                             RouteChange{5}, RouteChange{5, true}, RouteChangeReply{6},
+                            FragmentReport{{{{{ipv6_key.remote, ipv6_key.server, 7}, {8, 9, true}}, true}}},
                             LimitUsageReport{{{{ipv6_key.server, 9}, LimitUnit::kBytes, 1234}}},
                             FlowUsageReport{7, {{1, 2, {3, 4, 5, 6}}}}}) {
     const Bytes encoded = encode_message(message);
@@ -15,7 +16,7 @@ TEST(SoftStateMessages, SurviveTheEncodingAndRefuseTruncation) {
     EXPECT_THROW(decode_message(ByteView(encoded).first(encoded.size() - 1)), DecodeError);
   }
   EXPECT_THROW(decode_message({}), DecodeError);
-  EXPECT_THROW(decode_message(Bytes{5}), DecodeError);
+  EXPECT_THROW(decode_message(Bytes{255}), DecodeError);
   const SessionKey mixed_key{parse_address("192.0.2.1"), ipv6_key.server};
   EXPECT_THROW(decode_message(encode_message(HintList{{{mixed_key}}})), DecodeError);
 }

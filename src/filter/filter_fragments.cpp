@@ -1,0 +1,147 @@
+// The part of Filter that passes fragments into and out of the FragmentBuffer.
+#include "filter/filter.h"
+#include "packet/fragment.h"
+#include "packet/parser.h"
+
+namespace seawall::filter {
+namespace {
+
+/// A fragment with a lower TTL might expire behind the filter, and leave its datagram incomplete at the server.
+constexpr uint8_t kFragmentTtlMin = 4;
+
+}  // namespace
+
+std::span<const Verdict> Filter::hold_fragments(std::span<const ByteView> datagrams, const BatchContext& context) {
+  rebuilt_batch_.clear();
+  challenged_count_ = 0;
+  for (size_t index = 0; index < datagrams.size(); ++index) {
+    const PacketState& packet = *packets_by_index_[index];
+    Verdict& verdict = verdicts_[index];
+    if (are_fragments_[index]) {
+      if (context.rules != nullptr && !context.local_bypass && packet.fragment == Fragment::kLater) {
+        verdict = classify_later_fragment(packet, *context.rules);
+      }
+      if (context.holds_fragments && verdict.is_forwarded() && try_hold_fragment(datagrams[index], packet, context)) {
+        continue;
+      }
+    }
+    append_packet(datagrams[index], packet, verdict);
+  }
+  return finish_rebuilt_batch();
+}
+
+std::span<const Verdict> Filter::classify_fragment_groups(std::span<FragmentGroup> groups,
+                                                          const BatchContext& context) {
+  begin_batch(context);
+  rebuilt_batch_.clear();
+  append_groups(groups, context);
+  return finish_rebuilt_batch();
+}
+
+Verdict Filter::classify_later_fragment(const Packet& packet, const rules::RuleSet& rules) {
+  const rules::CompiledPrefix* prefix = rules.find_prefix(packet.destination);
+  if (prefix == nullptr) return {Reason::kNotProtected};
+  if (const auto rule_index = rules.find_block_rule(packet); rule_index && prefix->mode != rules::Mode::kBypass) {
+    rule_counters_.count_match(*rule_index);
+    return apply_mode({.reason = Reason::kBlockRule, .rule_index = static_cast<uint16_t>(*rule_index)}, prefix);
+  }
+  return apply_mode({Reason::kFragment}, prefix);
+}
+
+bool Filter::try_hold_fragment(ByteView datagram, const PacketState& packet, const BatchContext& context) {
+  // In another mode the fragment passes at once. The buffer still records it, because the mode may change.
+  const rules::CompiledPrefix* prefix = context.local_bypass ? nullptr : context.rules->find_prefix(packet.destination);
+  const bool is_held = !context.local_bypass && (prefix == nullptr || prefix->mode == rules::Mode::kEnforce);
+  if (is_held && packet.ttl < kFragmentTtlMin) {
+    set_verdict(packet, {Reason::kUnrelatedFragment});
+    return false;
+  }
+  std::optional<FirstFragment> first;
+  if (packet.fragment == Fragment::kFirst) {
+    first = {verdicts_[packet.index], is_held ? context.rules->get_version() : 0,
+             packet.flow_hash,        packet.has_ports() ? get_proof(packet) : ProofLevel::kNone,
+             packet.destination_port, packet.protocol};
+  }
+  fragment_groups_.clear();
+  state_.fragment_buffer.add_fragment(read_fragment_header(packet), is_held ? datagram : ByteView(), first,
+                                      context.next_hop, context.now, fragment_groups_);
+  append_groups(fragment_groups_, context);
+  return is_held;
+}
+
+void Filter::append_packet(ByteView datagram, const PacketState& packet, Verdict verdict) {
+  if (verdict.get_disposition() == Disposition::kChallenge && rebuilt_batch_.packets.size() <= UINT16_MAX) {
+    challenged_indexes_[challenged_count_++] = static_cast<uint16_t>(rebuilt_batch_.packets.size());
+  }
+  rebuilt_batch_.datagrams.push_back(datagram);
+  rebuilt_batch_.verdicts.push_back(verdict);
+  rebuilt_batch_.packets.push_back(packet);
+}
+
+void Filter::append_groups(std::span<FragmentGroup> groups, const BatchContext& context) {
+  for (FragmentGroup& group : groups) {
+    if (group.first && (context.rules == nullptr || group.first->rule_version != context.rules->get_version())) {
+      group.first->verdict.rule_index = Verdict::kNoRule;
+    }
+    const Verdict verdict = decide_group(group, context);
+    if (verdict.is_forwarded()) state_.fragment_buffer.queue_notices(group.releases);
+    for (Bytes& frame : group.frames) {
+      PacketState packet{};
+      parse_datagram(frame, packet);
+      const bool is_first = packet.fragment == Fragment::kFirst;
+      packet.flow_hash = is_first ? group.first->flow_hash : 0;
+      append_packet(frame, packet, is_first && verdict.reason == Reason::kFragment ? group.first->verdict : verdict);
+      released_frames_.push_back(std::move(frame));
+    }
+  }
+}
+
+Verdict Filter::decide_group(const FragmentGroup& group, const BatchContext& context) {
+  if (context.local_bypass) return {Reason::kLocalBypass};
+  if (context.rules == nullptr) return {Reason::kNoRuleSet};
+  const rules::CompiledPrefix* prefix = context.rules->find_prefix(group.key.destination);
+  if (prefix == nullptr && (!group.first || group.first->proof == ProofLevel::kNone)) return {Reason::kNotProtected};
+  if (group.outcome == FragmentGroup::Outcome::kUndecided) return apply_mode(charge_group(group, context), prefix);
+  const bool is_released = group.outcome == FragmentGroup::Outcome::kReleased;
+  return apply_mode({is_released ? Reason::kFragment : Reason::kUnrelatedFragment}, prefix);
+}
+
+Verdict Filter::charge_group(const FragmentGroup& group, const BatchContext& context) {
+  const size_t header_size = group.key.destination.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize + 8;
+  const FirstFragment first = group.first.value_or(FirstFragment{{Reason::kFragment}});
+  // It stands for each of the fragments.
+  const Packet packet{.source = group.key.source,
+                      .destination = group.key.destination,
+                      .ip_length = static_cast<uint32_t>(header_size + group.data_size / group.fragment_count),
+                      .protocol = first.protocol,
+                      .fragment = Fragment::kLater};
+  if (first.proof != ProofLevel::kNone) {
+    const SessionPackets packets{first.flow_hash, first.proof, first.server_port, group.fragment_count};
+    return {session_cap_.is_capped(packet, packets, cap_countdown_.select_next()) ? Reason::kSessionCap
+                                                                                  : Reason::kEstablished};
+  }
+  if (first.verdict.reason != Reason::kAllowRule) {
+    return {admission_.admit_later_fragments(packet, group.later_fragment_count, first.verdict.reason)};
+  }
+  const uint16_t rule_index = first.verdict.rule_index;
+  if (rule_index == Verdict::kNoRule) return first.verdict;
+  rule_counters_.count_match(rule_index, group.later_fragment_count);
+  const auto& limit = context.rules->get_rules()[rule_index].rate_limit;
+  if (!limit) return first.verdict;
+  // The first fragment may have taken the last token, so the others may incur more debt.
+  const uint32_t sharer_count = limit->scope == rules::RateScope::kSite ? context.filters_in_use : 1;
+  const BucketTime cost = compute_cost(limit->packets_per_second, sharer_count, group.later_fragment_count);
+  TokenBucket& budget = state_.rule_budgets[context.rules->get_budget_index(rule_index)];
+  const bool is_within_limit = budget.try_take(to_bucket_time(context.now), cost, kBucketSecond * 3 / 4);
+  return is_within_limit ? first.verdict : Verdict{.reason = Reason::kRateLimit, .rule_index = rule_index};
+}
+
+std::span<const Verdict> Filter::finish_rebuilt_batch() {
+  for (const PacketState& packet : rebuilt_batch_.packets) rebuilt_batch_.packet_pointers.push_back(&packet);
+  result_datagrams_ = rebuilt_batch_.datagrams;
+  result_packets_ = rebuilt_batch_.packet_pointers.data();
+  count_verdicts(rebuilt_batch_.verdicts);
+  return rebuilt_batch_.verdicts;
+}
+
+}  // namespace seawall::filter

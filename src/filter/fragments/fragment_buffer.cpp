@@ -1,0 +1,321 @@
+#include "filter/fragments/fragment_buffer.h"
+
+#include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
+
+#include <algorithm>
+#include <boost/intrusive/list.hpp>
+#include <numeric>
+
+namespace seawall::filter {
+namespace {
+
+using Outcome = FragmentGroup::Outcome;
+
+// The memory for the records of a datagram and of a fragment, with the allocator's overhead.
+constexpr size_t kDatagramOverhead = 512;
+constexpr size_t kFragmentOverhead = 96;
+
+/// Notices per second: of one source at one filter, and of the site for each FragmentBuffer::Part.
+constexpr uint64_t kSourceNoticeRate = 50'000;
+constexpr std::array<uint64_t, 4> kSiteNoticeRates{1, 50'000, 500'000, 2'000'000};
+constexpr BucketTime kNoticeBurst = kBucketSecond / 4;
+constexpr size_t kQueuedNoticeCountMax = size_t{1} << 16;
+
+template <typename Tag>
+using ListHook = boost::intrusive::list_base_hook<boost::intrusive::tag<Tag>,
+                                                  boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+struct ByPart;
+struct BySource;
+struct ByChange;
+
+struct HeldFragment {
+  FragmentRange range;
+  Bytes frame;                   ///< Empty once it has left, or if it is at another filter.
+  std::optional<NodeId> holder;  ///< That filter.
+  bool is_reported = false;
+  bool is_grouped = false;  ///< A FragmentGroup has counted it.
+};
+
+struct Datagram : ListHook<ByPart>, ListHook<BySource>, ListHook<ByChange> {
+  bool has_first_fragment() const { return !fragments.empty() && fragments.front().range.offset == 0; }
+
+  bool has_frames() const {
+    return std::ranges::any_of(fragments, [](const HeldFragment& fragment) { return !fragment.frame.empty(); });
+  }
+
+  bool is_complete() const {
+    const auto has_gap = [](const HeldFragment& left, const HeldFragment& right) {
+      return left.range.get_end() != right.range.offset;
+    };
+    return has_first_fragment() && fragments.back().range.is_last &&
+           std::ranges::adjacent_find(fragments, has_gap) == fragments.end();
+  }
+
+  /// Returns null if `range` overlaps a fragment or contradicts the datagram's length. A server would discard both.
+  HeldFragment* try_insert_range(FragmentRange range) {
+    auto* next = std::ranges::upper_bound(fragments, range.offset, {},
+                                          [](const HeldFragment& fragment) { return fragment.range.offset; });
+    const auto precedes = [](FragmentRange left, FragmentRange right) {
+      return !left.is_last && left.get_end() <= right.offset;
+    };
+    if (range.size == 0 || fragments.size() == FragmentBuffer::kFragmentCountMax ||
+        (next != fragments.begin() && !precedes(std::prev(next)->range, range)) ||
+        (next != fragments.end() && !precedes(range, next->range))) {
+      return nullptr;
+    }
+    return fragments.insert(next, {range});
+  }
+
+  DatagramKey key;
+  uint64_t hash = 0;
+  uint64_t pair_hash = 0;
+  Endpoint next_hop;  ///< For the router that sent its latest fragment.
+  Instant expiry;
+  size_t size = 0;
+  uint8_t part = 0;
+  bool is_split = false;  ///< Other filters may know of it.
+  std::optional<FirstFragment> first;
+  absl::InlinedVector<HeldFragment, 3> fragments;  ///< By offset.
+};
+
+template <typename Tag>
+using DatagramList = boost::intrusive::list<Datagram, boost::intrusive::base_hook<ListHook<Tag>>,
+                                            boost::intrusive::constant_time_size<false>>;
+
+/// Datagrams from the oldest to the newest, and their memory.
+template <typename Tag>
+struct DatagramQueue {
+  DatagramList<Tag> datagrams;
+  size_t size = 0;
+};
+
+/// A remote address and a server.
+struct Source : DatagramQueue<BySource> {
+  TokenBucket notice_budget{};
+};
+
+}  // namespace
+
+/// The datagrams of some of the sources.
+class FragmentBuffer::Shard {
+ public:
+  explicit Shard(FragmentBuffer& buffer) : buffer_(buffer) {}
+
+  void add_fragment(const FragmentHeader& header, uint64_t pair_hash, HeldFragment fragment,
+                    const std::optional<FirstFragment>& first, const Endpoint& next_hop, Instant now,
+                    std::vector<FragmentGroup>& groups) {
+    const std::scoped_lock lock(mutex_);
+    Datagram& datagram = find_or_insert_datagram(header.key, pair_hash, now);
+    datagram.is_split = datagram.is_split || fragment.holder;
+    if (!fragment.holder) datagram.next_hop = next_hop;
+    if (HeldFragment* slot = datagram.try_insert_range(header.range)) {
+      add_size(datagram, kFragmentOverhead + fragment.frame.size());
+      *slot = std::move(fragment);
+      if (first) datagram.first = first;
+    } else if (!fragment.frame.empty()) {
+      groups.push_back({.key = header.key, .next_hop = next_hop});
+      groups.back().frames.push_back(std::move(fragment.frame));
+    }
+    if (datagram.part == kUnknownAddress && datagram.has_first_fragment())
+      set_part(datagram, kPassedFirstFragment, now);
+    mark_changed(datagram);
+    if (datagram.first && datagram.is_complete()) {
+      take_group(datagram, Outcome::kUndecided, groups);
+      if (!datagram.is_split) erase_datagram(datagram, groups);  // Otherwise a sweep must report its last fragments.
+    }
+    evict_datagrams(pair_hash, groups);
+  }
+
+  void release_fragment(const FragmentHeader& header, uint64_t pair_hash, std::vector<FragmentGroup>& groups) {
+    const std::scoped_lock lock(mutex_);
+    const auto position = datagrams_.find(hash_datagram(header.key, pair_hash));
+    if (position == datagrams_.end()) return;
+    Datagram& datagram = position->second;
+    auto* fragment = std::ranges::find(datagram.fragments, header.range, &HeldFragment::range);
+    if (fragment == datagram.fragments.end() || fragment->frame.empty()) return;
+    groups.push_back({.outcome = Outcome::kReleased, .key = header.key, .next_hop = datagram.next_hop});
+    groups.back().frames.push_back(std::move(fragment->frame));
+    fragment->is_grouped = true;
+    mark_changed(datagram);
+  }
+
+  void sweep_datagrams(Instant now, uint32_t filters_in_use, std::vector<FragmentGroup>& groups,
+                       std::vector<AddressedNotice>& notices) {
+    const std::scoped_lock lock(mutex_);
+    const bool has_silent_filter = buffer_.has_silent_filter_.load(std::memory_order_relaxed);
+    if (!std::exchange(had_silent_filter_, has_silent_filter) && has_silent_filter) {
+      for (const Part part : {kWeakAddress, kStrongAddress}) {
+        for (Datagram& datagram : parts_.at(part).datagrams) mark_changed(datagram);
+      }
+    }
+    while (!changed_datagrams_.empty()) {
+      Datagram& datagram = changed_datagrams_.front();
+      changed_datagrams_.pop_front();
+      if (datagram.has_first_fragment()) report_fragments(datagram, to_bucket_time(now), filters_in_use, notices);
+      if (has_silent_filter && datagram.part >= kWeakAddress) take_group(datagram, Outcome::kUndecided, groups);
+      if (datagram.is_complete() && !datagram.has_frames()) erase_datagram(datagram, groups);
+    }
+    for (auto& part : parts_) {
+      while (!part.datagrams.empty() && part.datagrams.front().expiry <= now) {
+        erase_datagram(part.datagrams.front(), groups);
+      }
+    }
+  }
+
+ private:
+  uint64_t hash_datagram(const DatagramKey& key, uint64_t pair_hash) const {
+    return buffer_.hash_(std::array{pair_hash, key.source.low, uint64_t{key.identification}});
+  }
+
+  void mark_changed(Datagram& datagram) {
+    if (!datagram.ListHook<ByChange>::is_linked()) changed_datagrams_.push_back(datagram);
+  }
+
+  Datagram& find_or_insert_datagram(const DatagramKey& key, uint64_t pair_hash, Instant now) {
+    const uint64_t hash = hash_datagram(key, pair_hash);
+    const auto [position, is_new] = datagrams_.try_emplace(hash);
+    Datagram& datagram = position->second;
+    if (!is_new) return datagram;
+    if (datagrams_.size() == 1) buffer_.used_shard_count_.fetch_add(1, std::memory_order_relaxed);
+    datagram.key = key;
+    datagram.hash = hash;
+    datagram.pair_hash = pair_hash;
+    sources_[pair_hash].datagrams.push_back(datagram);
+    const PairLevel level = buffer_.address_index_.find(pair_hash);
+    const Part session_part = level == PairLevel::kWeak ? kWeakAddress : kStrongAddress;
+    set_part(datagram, level == PairLevel::kNone ? kUnknownAddress : session_part, now);
+    add_size(datagram, kDatagramOverhead);
+    return datagram;
+  }
+
+  void set_part(Datagram& datagram, Part part, Instant now) {
+    datagram.ListHook<ByPart>::unlink();
+    parts_.at(datagram.part).size -= datagram.size;
+    parts_.at(part).size += datagram.size;
+    parts_.at(part).datagrams.push_back(datagram);
+    datagram.part = part;
+    datagram.expiry = now + kTimeout;
+  }
+
+  void add_size(Datagram& datagram, size_t size) {
+    datagram.size += size;
+    parts_.at(datagram.part).size += size;
+    sources_[datagram.pair_hash].size += size;
+  }
+
+  /// Moves the fragments that no group has counted to a new one.
+  static void take_group(Datagram& datagram, Outcome outcome, std::vector<FragmentGroup>& groups) {
+    FragmentGroup group{
+        .outcome = outcome, .key = datagram.key, .first = datagram.first, .next_hop = datagram.next_hop};
+    for (HeldFragment& fragment : datagram.fragments) {
+      if ((fragment.holder && !datagram.first) || std::exchange(fragment.is_grouped, true)) continue;
+      ++group.fragment_count;
+      group.later_fragment_count += fragment.range.offset != 0 ? 1 : 0;
+      group.data_size += fragment.range.size;
+      if (!fragment.frame.empty()) group.frames.push_back(std::move(fragment.frame));
+      if (fragment.holder && outcome == Outcome::kUndecided) {
+        group.releases.push_back({{{datagram.key, fragment.range}, true}, fragment.holder});
+      }
+    }
+    if (!group.frames.empty() || !group.releases.empty()) groups.push_back(std::move(group));
+  }
+
+  void report_fragments(Datagram& datagram, BucketTime now, uint32_t filters_in_use,
+                        std::vector<AddressedNotice>& notices) {
+    TokenBucket& source_budget = sources_[datagram.pair_hash].notice_budget;
+    TokenBucket& site_budget = buffer_.notice_budgets_.at(datagram.part);
+    for (HeldFragment& fragment : datagram.fragments) {
+      if (fragment.is_reported || fragment.holder) continue;
+      if (!source_budget.try_take(now, compute_cost(kSourceNoticeRate, 1), kNoticeBurst) ||
+          !site_budget.try_take(now, compute_cost(kSiteNoticeRates.at(datagram.part), filters_in_use), kNoticeBurst)) {
+        return;
+      }
+      notices.push_back({{{datagram.key, fragment.range}}});
+      fragment.is_reported = datagram.is_split = true;
+    }
+  }
+
+  void erase_datagram(Datagram& datagram, std::vector<FragmentGroup>& groups) {
+    take_group(datagram, Outcome::kDiscarded, groups);
+    parts_.at(datagram.part).size -= datagram.size;
+    const auto source = sources_.find(datagram.pair_hash);
+    source->second.size -= datagram.size;
+    datagrams_.erase(uint64_t{datagram.hash});
+    if (source->second.size == 0) sources_.erase(source);
+    if (datagrams_.empty()) buffer_.used_shard_count_.fetch_sub(1, std::memory_order_relaxed);
+  }
+
+  /// A source above its limit loses its own oldest datagram, and a full shard the oldest of its largest part.
+  void evict_datagrams(uint64_t pair_hash, std::vector<FragmentGroup>& groups) {
+    if (const auto source = sources_.find(pair_hash); source != sources_.end()) {
+      for (size_t size = source->second.size; size > kSourceSizeMax;) {
+        size -= source->second.datagrams.front().size;
+        erase_datagram(source->second.datagrams.front(), groups);
+      }
+    }
+    const auto add_part_size = [](size_t sum, const auto& part) { return sum + part.size; };
+    while (std::accumulate(parts_.begin(), parts_.end(), size_t{0}, add_part_size) > kSizeMax / kShardCount) {
+      erase_datagram(std::ranges::max_element(parts_, {}, &DatagramQueue<ByPart>::size)->datagrams.front(), groups);
+    }
+  }
+
+  FragmentBuffer& buffer_;
+  std::mutex mutex_;
+  std::array<DatagramQueue<ByPart>, kPartCount> parts_;
+  absl::node_hash_map<uint64_t, Source> sources_;  ///< By AddressIndex::hash_pair.
+  DatagramList<ByChange> changed_datagrams_;       ///< Since the last sweep.
+  absl::node_hash_map<uint64_t, Datagram> datagrams_;
+  bool had_silent_filter_ = false;
+};
+
+FragmentBuffer::FragmentBuffer(const AddressIndex& address_index, const KeyedHash& hash)
+    : address_index_(address_index), hash_(hash) {
+  for (auto& shard : shards_) shard = std::make_unique<Shard>(*this);
+}
+
+FragmentBuffer::~FragmentBuffer() = default;
+
+void FragmentBuffer::add_fragment(const FragmentHeader& header, ByteView frame,
+                                  const std::optional<FirstFragment>& first, const Endpoint& next_hop, Instant now,
+                                  std::vector<FragmentGroup>& groups) {
+  const uint64_t pair_hash = address_index_.hash_pair(header.key.source, header.key.destination);
+  address_index_.prefetch(pair_hash);
+  shards_.at(pair_hash % kShardCount)
+      ->add_fragment(header, pair_hash, {header.range, Bytes(frame.begin(), frame.end())}, first, next_hop, now,
+                     groups);
+}
+
+void FragmentBuffer::sweep_datagrams(Instant now, uint32_t filters_in_use, std::vector<FragmentGroup>& groups) {
+  Instant sweep_time = next_sweep_time_.load(std::memory_order_relaxed);
+  if (now < sweep_time || !next_sweep_time_.compare_exchange_strong(sweep_time, now + kSweepInterval)) return;
+  for (const AddressedNotice& notice : inbox_.take_notices()) {
+    const uint64_t pair_hash = address_index_.hash_pair(notice.header.key.source, notice.header.key.destination);
+    Shard& shard = *shards_.at(pair_hash % kShardCount);
+    if (notice.is_release) {
+      shard.release_fragment(notice.header, pair_hash, groups);
+    } else {
+      shard.add_fragment(notice.header, pair_hash, {notice.header.range, {}, notice.filter}, std::nullopt, {}, now,
+                         groups);
+    }
+  }
+  std::vector<AddressedNotice> notices;
+  for (const auto& shard : shards_) shard->sweep_datagrams(now, filters_in_use, groups, notices);
+  queue_notices(notices);
+}
+
+void FragmentBuffer::NoticeQueue::append_notices(std::span<const AddressedNotice> notices) {
+  if (notices.empty()) return;
+  const std::scoped_lock lock(mutex_);
+  notices = notices.first(std::min(notices.size(), kQueuedNoticeCountMax - notices_.size()));
+  notices_.insert(notices_.end(), notices.begin(), notices.end());
+  is_empty_.store(false, std::memory_order_relaxed);
+}
+
+std::vector<AddressedNotice> FragmentBuffer::NoticeQueue::take_notices() {
+  const std::scoped_lock lock(mutex_);
+  is_empty_.store(true, std::memory_order_relaxed);
+  return std::exchange(notices_, {});
+}
+
+}  // namespace seawall::filter

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <array>
+
+#include "filter/fragments/fragment_buffer.h"
+#include "soft_state/context.h"
+
+namespace seawall::filter {
+
+/// Carries the notices of a FragmentBuffer between filters, and tells it when a filter in use sends none.
+class FragmentExchange {
+ public:
+  /// A filter sends a report at least this often, even without notices.
+  static constexpr std::chrono::milliseconds kHeartbeatInterval{200};
+  /// Longer than the voters need to notice a crash, after which a filter holds no fragments.
+  static constexpr std::chrono::milliseconds kSilenceTimeout{700};
+  static_assert(2 * kSilenceTimeout < FragmentBuffer::kTimeout);
+
+  explicit FragmentExchange(FragmentBuffer& buffer) : buffer_(buffer) {}
+
+  void handle_report(NodeId source, const soft_state::FragmentReport& report, Instant now);
+  void send_reports(const soft_state::Context& context);
+
+ private:
+  void detect_silent_filter(const soft_state::Context& context);
+
+  FragmentBuffer& buffer_;
+  std::optional<Instant> start_time_;
+  std::array<Instant, kNodeCountMax> report_times_{};
+  Instant next_heartbeat_time_ = Instant::min();
+  Instant silent_until_ = Instant::min();
+};
+
+}  // namespace seawall::filter

@@ -1,0 +1,192 @@
+// Fragment floods, at one filter and behind a router that sends first and later fragments to different filters.
+#include <random>
+
+#include "tests/unit/filter/fragment_site.h"
+
+namespace seawall::filter {
+namespace {
+
+using namespace std::chrono_literals;
+
+const PacketSpec kFlow = make_udp(kPlayer, 5000);
+
+/// The parameter is the number of filters.
+class FragmentFloodTest : public testing::TestWithParam<size_t> {
+ protected:
+  /// Sends a datagram of kFlow every 10 ms for `duration`, in alternating orders. Between its first and last arrival
+  /// comes `flood_count` times `send_flood_packet(number)`. Returns how many were lost.
+  int count_lost_datagrams(Duration duration, int flood_count, const std::function<void(uint32_t)>& send_flood_packet) {
+    const int initial_count = site.count_complete_datagrams(kPlayer);
+    const auto datagram_count = static_cast<int>(duration / 10ms);
+    for (int step = 0; step < datagram_count; ++step) {
+      const std::vector<Bytes> fragments = build_fragments(kFlow, ++identification, 2);
+      const auto send_fragment = [&](size_t index) { site.send_fragment(fragments[index], index * last_filter); };
+      send_fragment(step % 2);
+      for (int count = 0; count < flood_count; ++count, site.advance_time(Duration(10ms) / flood_count)) {
+        send_flood_packet(flood_number++);
+      }
+      send_fragment(1 - step % 2);
+    }
+    site.advance_time(10ms);
+    return datagram_count - (site.count_complete_datagrams(kPlayer) - initial_count);
+  }
+
+  void send_later_fragment(const Address& source, uint32_t number) {
+    site.send_fragment(build_fragments(make_udp(source, 1024), number, 2)[1], last_filter);
+  }
+
+  FragmentSite site{GetParam()};
+  size_t last_filter = GetParam() - 1;
+  uint16_t identification = 0;
+  uint32_t flood_number = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(Filters, FragmentFloodTest, testing::Values(1, 3));
+
+TEST_P(FragmentFloodTest, ForgedFirstFragmentsCannotFillTheReassemblyMemory) {
+  site.add_session(kFlow);
+  const auto send_first_fragment = [&](uint32_t number) {
+    site.send_fragment(build_fragments(make_udp(make_spoofed_address(number), 1024), 1, 2)[0]);
+  };
+  EXPECT_EQ(count_lost_datagrams(30s, 10, send_first_fragment), 0);
+  EXPECT_EQ(site.count_incomplete_datagrams(), 0);
+}
+
+TEST_P(FragmentFloodTest, AmplificationWithLossAndReorderingCannotFillTheReassemblyMemory) {
+  site.add_session(kFlow);
+  const auto send_reply = [&](uint32_t number) {
+    std::vector<Bytes> fragments = build_fragments(make_udp(make_spoofed_address(number % 499), 53), number);
+    if (number % 5 == 0) fragments.pop_back();
+    site.send_fragments(fragments, number % 3 == 0);
+  };
+  EXPECT_EQ(count_lost_datagrams(20s, 20, send_reply), 0);
+  EXPECT_GT(site.counts[Reason::kFragment], 200);
+  EXPECT_EQ(site.count_incomplete_datagrams(), 0);
+}
+
+TEST_P(FragmentFloodTest, ReorderedFirstDatagramsOfJoinsPassAndLeaveNothingIncomplete) {
+  for (uint32_t number = 0; number < 2000; ++number) {
+    for (int count = 0; count < 30; ++count, site.advance_time(1ms)) {
+      send_later_fragment(make_spoofed_address(flood_number++), 1);
+    }
+    const Address client = make_spoofed_address(1'000'000 + number);
+    site.send_fragments(build_fragments(make_udp(client, 5000), 1), number % 2 == 0);
+    site.advance_time(3ms);
+    ASSERT_EQ(site.count_complete_datagrams(client), 1) << number;
+  }
+  EXPECT_EQ(site.count_incomplete_datagrams(), 0);
+}
+
+TEST_P(FragmentFloodTest, FloodThatOverflowsTheBufferCostsASessionNothingAndCausesNoNotices) {
+  site.add_session(kFlow);
+  const auto send_fragment = [&](uint32_t number) { send_later_fragment(make_spoofed_address(number), 1); };
+  EXPECT_EQ(count_lost_datagrams(30ms, 60'000, send_fragment), 0);
+  EXPECT_GT(site.counts[Reason::kUnrelatedFragment], 180'000 - FragmentBuffer::kSizeMax / 1232);
+  EXPECT_LT(site.notice_count, 20);
+  EXPECT_EQ(site.count_incomplete_datagrams(), 0);
+}
+
+TEST_P(FragmentFloodTest, FloodFromOtherAddressesWithSessionsCostsAStrongSessionNothing) {
+  site.add_session(kFlow);
+  for (uint32_t index = 0; index < 900; ++index) {
+    site.add_session(make_udp(make_spoofed_address(index), 1024), index < 4 ? ProofLevel::kStrong : ProofLevel::kWeak);
+  }
+  for (const uint32_t address_count : {4, 900}) {
+    const auto send_fragment = [&](uint32_t number) {
+      send_later_fragment(make_spoofed_address(number % address_count), number / address_count);
+    };
+    EXPECT_EQ(count_lost_datagrams(20ms, 60'000, send_fragment), 0) << address_count;
+  }
+  EXPECT_EQ(site.count_incomplete_datagrams(), 0);
+}
+
+TEST(SplitFragments, PassCompletelyOrNotAtAllInAnyOrderAtAnyFilters) {
+  FragmentSite site(4);
+  site.add_session(kFlow);
+  std::mt19937 random(1);
+  int expected_count = 0;
+  for (uint16_t number = 0; number < 3000; ++number) {
+    const uint16_t source_port = number % 2 == 0 ? 5000 : 5001;
+    const bool is_closed = number % 3 == 0 && source_port != 5000;
+    std::vector<Bytes> fragments =
+        build_fragments(make_udp(kPlayer, source_port, kServer, is_closed ? 1053 : kGamePort), number, 2 + number % 4);
+    std::ranges::shuffle(fragments, random);
+    if (number % 7 == 0) {
+      fragments.pop_back();
+    } else if (!is_closed) {
+      ++expected_count;
+    }
+    for (const Bytes& fragment : fragments) {
+      site.send_fragment(fragment, random() % 4);
+      site.advance_time(random() % 3000 * 1us);
+    }
+  }
+  site.advance_time(2 * FragmentBuffer::kTimeout);
+  EXPECT_EQ(site.count_complete_datagrams(kPlayer), expected_count);
+  EXPECT_EQ(site.count_incomplete_datagrams(), 0);
+  for (const auto& node : site.nodes) EXPECT_TRUE(node.test.state.fragment_buffer.is_empty());
+}
+
+TEST(SplitFragments, WithACopyAtAnotherFilterPassOnce) {
+  FragmentSite site(3);
+  const std::vector<Bytes> fragments = build_fragments(kFlow, 1, 2);
+  for (const size_t filter_index : {1, 2}) site.send_fragment(fragments[1], filter_index);
+  site.send_fragment(fragments[0]);
+  site.advance_time(2 * FragmentBuffer::kTimeout);
+  EXPECT_EQ(site.forwarded, fragments);
+}
+
+TEST(SplitFragments, OfSessionsPassWhileTheirFiltersCannotReachEachOther) {
+  for (const ProofLevel proof : {ProofLevel::kStrong, ProofLevel::kWeak}) {
+    for (size_t cut_index = 0; cut_index < 3; ++cut_index) {
+      FragmentSite site(3);
+      site.add_session(kFlow, proof);
+      for (uint16_t number = 0; number < 5000; ++number, site.advance_time(1ms)) {
+        site.nodes[cut_index].is_connected = number < 500 || number >= 3000;
+        site.send_fragments(build_fragments(kFlow, number, 2, 64), number % 2 == 0);
+        site.send_fragments({build_fragments(make_udp(make_spoofed_address(number), 1024), 1, 2)[number % 2]});
+      }
+      site.advance_time(10ms);
+      EXPECT_EQ(site.count_complete_datagrams(kPlayer), 5000) << cut_index;
+      EXPECT_EQ(site.count_incomplete_datagrams(), 0) << cut_index;
+    }
+  }
+}
+
+TEST(SplitFragments, OfAPlayerOutrankAFloodFromOtherAddressesWithSessionsBesideASilentFilter) {
+  for (const auto& [player_proof, attacker_proof, attacker_count] :
+       {std::tuple{ProofLevel::kWeak, ProofLevel::kStrong, 3U}, {ProofLevel::kStrong, ProofLevel::kWeak, 500U}}) {
+    FragmentSite site(2);
+    site.nodes[0].is_connected = false;
+    site.add_session(kFlow, player_proof);
+    for (uint32_t index = 0; index < attacker_count; ++index) {
+      site.add_session(make_udp(make_spoofed_address(index), 5000), attacker_proof);
+    }
+    site.advance_time(1s);
+    for (uint32_t number = 0; number < 150'000; ++number, site.advance_time(20us)) {
+      const PacketSpec flood = make_udp(make_spoofed_address(number % attacker_count), 0);
+      site.send_fragment(build_fragments(flood, number / attacker_count, 2, 64)[1], 1);
+      if (number >= 60'000 && number % 1500 == 0) site.send_fragments(build_fragments(kFlow, number / 1500, 2));
+    }
+    EXPECT_EQ(site.count_complete_datagrams(kPlayer), 60);
+    EXPECT_GT(site.counts[Reason::kFragmentBudget], 125'000);
+  }
+}
+
+TEST(SplitFragments, StayHeldWhenAFilterCrashes) {
+  FragmentSite site(3);
+  site.add_session(kFlow);
+  site.add_session(make_udp(make_spoofed_address(0), 1024), ProofLevel::kWeak);
+  for (uint16_t number = 0; number < 3000; ++number, site.advance_time(1ms)) {
+    site.nodes[1].is_connected = number < 500;
+    site.nodes[1].is_used = number < 800;
+    site.send_fragments(build_fragments(kFlow, number, 2));
+    site.send_fragment(build_fragments(make_udp(make_spoofed_address(0), 1024), number, 2)[1]);
+  }
+  site.advance_time(10ms);
+  EXPECT_EQ(site.count_complete_datagrams(kPlayer), 3000);
+  EXPECT_EQ(site.count_incomplete_datagrams(), 0);
+}
+
+}  // namespace
+}  // namespace seawall::filter
