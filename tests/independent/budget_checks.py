@@ -60,7 +60,7 @@ def check_budget(history: History, verdict: Verdict, check: str, budgets: tuple[
             verdict.add_violation(KNOWN_FAILING_CHECK, start, message)
         if verdict.add_sample(check, unexplained_excess <= 0):
             verdict.add_violation(check, start, message)
-    if not packets:
+    if not packets and budget != Budget.UNMATCHED_FRAGMENT:  # Only earlier releases forward those.
         verdict.invalid_reasons.append(f"the {name} budget admitted nothing")
 
 

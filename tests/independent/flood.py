@@ -2,6 +2,7 @@
 
 import random
 import socket
+import struct
 import time
 from dataclasses import replace
 from math import ceil
@@ -29,7 +30,7 @@ TARGETS = (
     (Budget.REPLY, frames.FLOODED_SERVER, UDP, 40000),
     (Budget.RULE, frames.FLOODED_SERVER, UDP, frames.RATE_LIMITED_PORT),
     (Budget.ICMP, frames.FLOODED_SERVER, ICMP, 0),
-    (Budget.FRAGMENT, FRAGMENT_SESSION.server, UDP, 0),
+    (Budget.FRAGMENT, FRAGMENT_SESSION.server, UDP, 40000),
 )
 # Each gets the rate of one of TARGETS, in addition to `packets_per_second`.
 EXTRA_TARGETS = (
@@ -42,13 +43,27 @@ EXTRA_TARGETS = (
 )
 
 
+def make_flood_tag(budget: Budget) -> int:
+    return FLOOD_BIT | budget << BUDGET_SHIFT | int(time.monotonic() * 1e6)
+
+
+def build_fragments(key: FlowKey, sequence: int) -> list[bytes]:
+    """Returns a whole datagram from a session's address. Only its three later fragments have a flood packet's tag."""
+    first = struct.pack("!4H", key.client_port, key.server_port, 64, 0) + frames.TAG.pack(FLOOD_BIT - 1)
+    later = bytes(8) + frames.TAG.pack(make_flood_tag(Budget.FRAGMENT))
+    addresses, identification = FRAGMENT_SESSION.client + key.server, sequence % 65536
+    return [
+        build_ip_datagram(UDP, addresses, data, fragment=field, identification=identification)
+        for data, field in ((first, 0x2000), (later, 0x2002), (later, 0x2004), (later, 6))
+    ]
+
+
 def build_flood_datagram(budget: Budget, key: FlowKey, sequence: int) -> bytes:
-    tag = FLOOD_BIT | budget << BUDGET_SHIFT | int(time.monotonic() * 1e6)
+    tag = make_flood_tag(budget)
     if budget == Budget.ICMP:
         return build_ip_datagram(ICMP, key.client + key.server, b"\x08" + bytes(7) + frames.TAG.pack(tag))
-    if budget in (Budget.FRAGMENT, Budget.UNMATCHED_FRAGMENT):
-        client = FRAGMENT_SESSION.client if budget == Budget.FRAGMENT else key.client
-        return build_ip_datagram(UDP, client + key.server, bytes(8) + frames.TAG.pack(tag), fragment=100)
+    if budget == Budget.UNMATCHED_FRAGMENT:
+        return build_ip_datagram(UDP, key.client + key.server, bytes(8) + frames.TAG.pack(tag), fragment=100)
     if budget == Budget.WILDCARD_FLOWS:
         key = replace(key, server_port=30000 + key.client_port % 30000)
     if budget == Budget.REFLECTED_FLOWS:
@@ -75,9 +90,14 @@ def send_flood(router: Router, budgets: list[Budget], packets_per_second: int, s
             budget, server, protocol, port = generator.choice(targets)
             client = (0x0A000000 + sent_count * 7919 % 2**24).to_bytes(4)
             key = FlowKey(protocol, client, generator.randrange(1024, 65536), server, port)
-            datagram, sender = build_flood_datagram(budget, key, sent_count), generator.choice(senders)
-            sender.sendto(datagram, cluster.nodes[generator.choice(filters)].packet_endpoint)
+            is_fragmented, sender = budget == Budget.FRAGMENT, generator.choice(senders)
+            datagrams = (
+                build_fragments(key, sent_count) if is_fragmented else [build_flood_datagram(budget, key, sent_count)]
+            )
+            filter_endpoint = cluster.nodes[generator.choice(filters)].packet_endpoint
+            for datagram in datagrams:
+                sender.sendto(datagram, filter_endpoint)
             # A second copy of a generic UDP packet, 1 s after this one, would be a documented exchange.
             if trackers and sent_count % 4 == 0 and port != frames.GENERIC_PORT + 1:
-                sender.sendto(datagram, cluster.nodes[generator.choice(trackers)].packet_endpoint)
+                sender.sendto(datagrams[-1], cluster.nodes[generator.choice(trackers)].packet_endpoint)
     return sent_count

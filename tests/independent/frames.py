@@ -70,12 +70,14 @@ def build_ip_datagram(
     *,
     ttl: int = PLAYER_TTL,
     fragment: int = 0x4000,
+    identification: int = 0,
     options: bytes = b"",
 ) -> bytes:
-    """`addresses` is the source and the destination. `fragment`, with its flags, and `options` apply only to IPv4."""
+    """`addresses` is the source and the destination. The arguments after `ttl` apply only to IPv4."""
     if len(addresses) == 8:
         length = 20 + len(options)
-        header = struct.pack("!BBHHHBB", 0x40 + length // 4, 0, length + len(segment), 0, fragment, ttl, protocol)
+        fields = (length + len(segment), identification, fragment, ttl, protocol)
+        header = struct.pack("!BBHHHBB", 0x40 + length // 4, 0, *fields)
         header = b"\x08\x00" + header + compute_checksum(header + addresses + options)
     else:
         header = b"\x86\xdd" + struct.pack("!IHBB", 6 << 28, len(segment), protocol, ttl)
