@@ -121,6 +121,32 @@ groups:
         annotations:
           summary: "Filters forward packets, but no tracker sees the mirror"
           runbook: docs/monitoring.md#seawallmirrorsilent
+      # In these two, the sample period allows for the sampling error. Nodes of commit 6a3d1eb do not count by prefix.
+      - alert: SeawallFiltersBypassed
+        expr: >-
+          (sum by (job, prefix) (increase(seawall_prefix_packets_mirrored_total[2m]))
+          > max by (job, prefix) (increase(seawall_prefix_packets_tapped_total[2m]))
+          or max by (job, prefix) (increase(seawall_prefix_packets_tapped_total[2m])))
+          > 1.15 * sum by (job, prefix) (increase(seawall_prefix_packets_received_total[2m]))
+          + on (job) group_left 100 * max by (job) (max_over_time(seawall_prefix_sample_period[2m]))
+          unless on (job) (seawall_uptime_seconds{role="filter"} unless seawall_prefix_sample_period)
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "Packets reach {{ $labels.prefix }} without passing a filter"
+          runbook: docs/monitoring.md#seawallfiltersbypassed
+      - alert: SeawallPrefixNotMirrored
+        expr: >-
+          sum by (job, prefix) (increase(seawall_prefix_packets_forwarded_total[2m]))
+          > 1.15 * sum by (job, prefix) (increase(seawall_prefix_packets_mirrored_total[2m])
+          + increase(seawall_prefix_packets_tapped_total[2m]))
+          + on (job) group_left 100 * max by (job) (max_over_time(seawall_prefix_sample_period[2m]))
+          unless on (job) (seawall_uptime_seconds{role="tracker"} unless seawall_prefix_sample_period)
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "Filters forward packets to {{ $labels.prefix }} that the mirror lacks"
+          runbook: docs/monitoring.md#seawallprefixnotmirrored
       - alert: SeawallTrackerWithoutMirror
         expr: max_over_time(seawall_mirror_silent[2m]) == 1
         for: 3m

@@ -50,7 +50,17 @@ class FilterPlane : public PacketPlane {
     return count_packets({kEstablished}) + count_packets({kBypassMode}) + count_packets({kLocalBypass});
   }
 
+  std::vector<const AddressSampler*> list_address_samplers() const override {
+    std::vector<const AddressSampler*> samplers;
+    for (const auto& worker : workers_) {
+      samplers.insert(samplers.end(), {&worker->get_input_sampler(), &worker->get_output_sampler()});
+    }
+    return samplers;
+  }
+
   uint64_t count_send_failures() const override { return sum_over_workers(&FilterWorker::get_send_failure_count); }
+
+  uint64_t count_queue_drops() const override { return ports_.read_status().drop_count; }
 
   bool is_under_pressure(Instant now) const override {
     return std::ranges::any_of(workers_, [now](const auto& worker) { return worker->is_under_pressure(now); });

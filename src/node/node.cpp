@@ -171,12 +171,15 @@ void Node::start_parts() {
   state_.get_workers().start_workers([this](WorkerHandle& worker) { plane_->run_worker(worker); });
   configure_thread("seawall", ThreadPriority::kNormal);
   crash_marker_.emplace(state_.get_directory().get_data_directory(state_.get_node().name));
+  prefix_traffic_thread_ = start_periodic_thread("prefix-traffic", PrefixTraffic::kReadInterval,
+                                                 [this](const std::stop_token&) { read_prefix_traffic(); });
   admin_server_.start();
   monitor_server_.start();
   if (attack_monitor_) attack_monitor_->start();
 }
 
 void Node::stop_parts() {
+  prefix_traffic_thread_ = {};
   is_stopping_ = true;
   state_.get_workers().stop_workers();
   soft_state_.stop_thread();
@@ -207,7 +210,18 @@ std::optional<replication::RuleSet> Node::get_active_rules() {
   return active;
 }
 
-nlohmann::json Node::get_status() { return format_status(collect_report()); }
+nlohmann::json Node::get_status() {
+  nlohmann::json status = format_status(collect_report());
+  status["prefix_traffic"] = prefix_traffic_.format_windows(read_clock());
+  return status;
+}
+
+void Node::read_prefix_traffic() {
+  const auto state = state_.get_workers().get_state();
+  // A node that is removed from the roster takes its counts with it.
+  const uint64_t gap_count = state->cluster_generation + plane_->count_queue_drops() + plane_->count_send_failures();
+  prefix_traffic_.read_samples(state->rules.get(), gap_count, read_clock());
+}
 
 void Node::add_report_endpoints() {
   const auto send_status = [this](const HttpRequest&, HttpResponse& response) { response.send_json(get_status()); };
@@ -248,6 +262,7 @@ NodeReport Node::collect_report() {
   report.counters = list_replica_counters(report.replica.counters);
   std::ranges::move(soft_state_.get_counters(), std::back_inserter(report.counters));
   std::ranges::move(list_local_counters(), std::back_inserter(report.counters));
+  std::ranges::move(prefix_traffic_.list_counters(), std::back_inserter(report.counters));
   report.recent_increases = recent_counters_.compute_increases(report.counters);
   report.disk_error_age = recent_counters_.find_disk_error_age(read_clock());
   if (const auto rules = state_.get_rules()) add_rule_figures(rules->get_spec(), report);

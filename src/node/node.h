@@ -11,6 +11,7 @@
 #include "node/attacks/attack_monitor.h"
 #include "node/crash_marker.h"
 #include "node/drain_controller.h"
+#include "node/evidence/prefix_traffic.h"
 #include "node/soft_state/soft_state_channel.h"
 #include "node/stop_request.h"
 
@@ -64,6 +65,7 @@ class Node final : public AdminApi {
   void check_packet_ports();
   /// Moves a filter's other threads off the cores of its workers, once they no longer need them to load the table.
   void reserve_worker_cores();
+  void read_prefix_traffic();
   void add_report_endpoints();
   NodeReport collect_report();
   /// Returns the counters that need no call on the replication thread.
@@ -85,6 +87,8 @@ class Node final : public AdminApi {
   std::optional<CrashMarker> crash_marker_;
   std::optional<AttackMonitor> attack_monitor_;  ///< On voters.
   RecentCounters recent_counters_;
+  PrefixTraffic prefix_traffic_{state_.get_node().role, plane_->list_address_samplers()};
+  std::jthread prefix_traffic_thread_;
   std::atomic<bool> is_stopping_ = false;
   bool is_roster_reconciled_ = false;
   bool has_reserved_worker_cores_ = false;

@@ -144,6 +144,14 @@ class TrackerPlane final : public PacketPlane, private SessionListener {
 
   void run_worker(WorkerHandle& worker) override { workers_[worker.get_index()]->run_until_stopped(worker); }
 
+  std::vector<const AddressSampler*> list_address_samplers() const override {
+    std::vector<const AddressSampler*> samplers(workers_.size());
+    std::ranges::transform(workers_, samplers.begin(), [](auto& worker) { return &worker->get_mirror_sampler(); });
+    return samplers;
+  }
+
+  uint64_t count_queue_drops() const override { return ports_.read_status().drop_count; }
+
   bool is_under_pressure(Instant now) const override {
     return std::ranges::any_of(workers_, [now](const auto& worker) { return worker->is_under_pressure(now); });
   }

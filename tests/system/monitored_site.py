@@ -86,6 +86,19 @@ def cut_outbound_mirror(site: Site) -> None:
     site.mirrored_directions = [True]
 
 
+def repeat_session_packets(site: Site, name: str) -> None:
+    packet = build_tcp_packet(CLIENT_PORT, ACK, 1001, 5001, True)
+    site.repeat_fault = lambda: [site.network.send_packet(site.nodes[name], packet) for _ in range(200)]
+
+
+def bypass_filters_at_router(site: Site) -> None:
+    repeat_session_packets(site, "tracker-1")
+
+
+def omit_link_from_mirror(site: Site) -> None:
+    repeat_session_packets(site, "filter-1")
+
+
 def fill_table(site: Site) -> None:
     rows = [f"tcp,{CLIENT},{2000 + index},{SERVER},22,strong,tcp\n" for index in range(MAX_SESSIONS * 95 // 100)]
     path = site.cluster.directory / "sessions.csv"

@@ -26,6 +26,8 @@ FAULTS = {
     faults.lose_filter: ["SeawallExpiryHeld"],
     faults.cut_mirror: ["SeawallMirrorSilent"],
     faults.cut_outbound_mirror: ["SeawallMirrorOneSided"],
+    faults.bypass_filters_at_router: ["SeawallFiltersBypassed"],
+    faults.omit_link_from_mirror: ["SeawallPrefixNotMirrored"],
     faults.fill_table: ["SeawallTableFilling"],
     faults.push_rules_to_unwritable_disk: ["SeawallRuleVersionsDiffer", "SeawallDiskErrors"],
     faults.overflow_sockets: ["SeawallSocketDrops", "SeawallMirrorDrops"],

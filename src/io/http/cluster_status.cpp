@@ -16,6 +16,7 @@ nlohmann::json fetch_node_status(const NodeConfig& node, const Secrets& secrets,
   } catch (const Error& error) {
     nlohmann::json status{{"name", node.name},
                           {"role", to_string(node.role)},
+                          {"is_voter", node.is_voter},
                           {"state", "unreachable"},
                           {"packet_address", to_string(node.packet_address)},
                           {"error", error.what()}};

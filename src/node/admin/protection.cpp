@@ -3,10 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 #include <span>
 
 #include "io/http/cluster_status.h"
+#include "node/evidence/traffic_comparison.h"
+#include "replication/model/quorum.h"
 
 namespace seawall {
 namespace {
@@ -67,12 +70,15 @@ class Assessment {
       check_forwarding();
       check_modes();
       check_confirmation();
+      check_activation_quorum();
     }
-    for (const std::string& name : list_omitted_nodes(nodes)) {
+    const std::vector<std::string> omitted_names = list_omitted_nodes(nodes);
+    for (const std::string& name : omitted_names) {
       add_problem(Level::kWarning, "nothing is known about {}, which this cluster.toml lacks", name);
     }
     for (const json& node : nodes) check_state(node);
     for (const json& node : nodes) check_faults(node);
+    if (omitted_names.empty()) check_traffic(compare_traffic(nodes));
     std::ranges::stable_sort(problems_, std::greater<>(), &Problem::level);
   }
 
@@ -179,6 +185,38 @@ class Assessment {
       add_problem(occupancy > 0.95 ? Level::kPartial : Level::kWarning, "the session table is {:.0f}% full",
                   100 * occupancy);
     }
+  }
+
+  void check_activation_quorum() {
+    replication::NodeCounts roster;
+    replication::NodeCounts answering;
+    for (const json* node : all_nodes_) {
+      for (replication::NodeCounts* counts : {&roster, &answering}) {
+        if (counts == &answering && node->at("state") == "unreachable") continue;
+        counts->voter_count += node->value("is_voter", false) ? 1 : 0;
+        counts->filter_count += node->at("role") == "filter" ? 1 : 0;
+      }
+    }
+    if (!replication::Quorums(roster).is_activation_quorum(answering)) {
+      add_problem(Level::kWarning, "the rules are frozen, because only {} of {} voters and {} of {} filters answer",
+                  answering.voter_count, roster.voter_count, answering.filter_count, roster.filter_count);
+    }
+  }
+
+  void check_traffic(const TrafficComparison& comparison) {
+    constexpr size_t kListedCountMax = 5;
+    const auto report = [&](std::span<const TrafficMismatch> mismatches, Level level, std::string_view consequence) {
+      for (const TrafficMismatch& mismatch : mismatches.first(std::min(mismatches.size(), kListedCountMax))) {
+        add_problem(level, "in the last {} s, at least {:.0f}% of the packets to {} {}", mismatch.window_seconds,
+                    std::floor(100 * mismatch.missing_share), mismatch.prefix, consequence);
+      }
+      if (mismatches.size() > kListedCountMax) {
+        add_problem(level, "packets to {} more prefixes {}", mismatches.size() - kListedCountMax, consequence);
+      }
+    };
+    report(comparison.unfiltered, comparison.are_filters_unused ? Level::kUnprotected : Level::kPartial,
+           "bypassed the filters");
+    report(comparison.unmirrored, Level::kPartial, "were forwarded but not mirrored, so players there get no session");
   }
 
   void check_state(const json& node) {

@@ -45,6 +45,9 @@ void FilterWorker::process_datagrams(std::span<const Datagram> datagrams, const 
   overload_detector_.measure_utilization(view.now, datagrams.size(), read_thread_cpu_time);
   context_.overload_level = overload_detector_.update_level(view.now, port_->get_backlog_age(), datagrams.size());
   sampler_registry_.refresh_list(samplers_, sampler_generation_);
+  input_sampler_.sample_batch(datagrams.size(), view.now, [&](size_t index) {
+    return std::pair{datagrams[index].payload, TrafficStage::kReceived};
+  });
   input_age_monitor_.begin_batch(view.now, datagrams.size());
   for (ObserverMode mode = view.observer_mode; !datagrams.empty();) {
     const std::span<const Datagram> run = input_age_monitor_.take_run(datagrams, *port_, view.rules, mode);
@@ -140,6 +143,13 @@ void FilterWorker::process_verdicts(std::span<const filter::Verdict> verdicts, c
   const std::span<const ByteView> datagrams = filter_.get_datagrams();
   shedder_.record_allowed_packets(filter_, verdicts, context_);
   traffic_sampler_.sample_batch(datagrams, verdicts, context_.rules, context_.now);
+  output_sampler_.sample_batch(verdicts.size(), context_.now, [&](size_t index) {
+    const filter::Reason reason = verdicts[index].reason;
+    const bool is_lasting = reason == filter::Reason::kEstablished ||
+                            (reason == filter::Reason::kProvisional &&
+                             !flow_cache_.locate_flow(filter_.get_flow_hash(index)).has_urgent_entry());
+    return std::pair{datagrams[index], is_lasting ? TrafficStage::kForwarded : TrafficStage::kNone};
+  });
   if (const auto flows = filter_.get_new_flows(); !flows.empty()) {
     soft_state_queues_.push_flows(flows);
   }

@@ -14,6 +14,7 @@
 #include "filter/sampling/sampler.h"
 #include "io/datagram/datagram_port.h"
 #include "node/soft_state/filter_soft_state.h"
+#include "node/workers/address_sampler.h"
 #include "node/workers/input_age_monitor.h"
 #include "node/workers/worker_context.h"
 
@@ -26,6 +27,7 @@ class FilterWorker {
                FilterSoftStateQueues& soft_state_queues, std::unique_ptr<DatagramPort> port)
       : port_(std::move(port)),
         fragment_buffer_(state.fragment_buffer),
+        flow_cache_(state.flow_cache),
         filter_(state),
         shedder_(state, filter_.get_verdict_counters()),
         output_hasher_(state.address_index),
@@ -39,6 +41,8 @@ class FilterWorker {
   // Any thread may call these.
   const filter::Filter& get_filter() const { return filter_; }
   const attacks::TrafficSampler& get_traffic_sampler() const { return traffic_sampler_; }
+  const AddressSampler& get_input_sampler() const { return input_sampler_; }
+  const AddressSampler& get_output_sampler() const { return output_sampler_; }
   uint64_t get_send_failure_count() const { return send_failure_count_.get(); }
   /// Returns whether the worker has shed a packet within kPressureDuration before `now`.
   bool is_under_pressure(Instant now) const { return now < pressure_end_.load(std::memory_order_relaxed); }
@@ -64,6 +68,7 @@ class FilterWorker {
   std::unique_ptr<DatagramPort> port_;
   InputAgeMonitor input_age_monitor_;
   filter::FragmentBuffer& fragment_buffer_;
+  const filter::FlowCache& flow_cache_;
   filter::Filter filter_;
   filter::LoadShedder shedder_;
   filter::OutputHasher output_hasher_;
@@ -83,6 +88,8 @@ class FilterWorker {
   uint64_t sampler_generation_ = 0;
   std::mt19937 sampling_random_;
   attacks::TrafficSampler traffic_sampler_;
+  AddressSampler input_sampler_;
+  AddressSampler output_sampler_;
   // These two are parallel, and only grow.
   std::vector<ByteView> output_;
   std::vector<uint32_t> output_flow_hashes_;

@@ -10,6 +10,7 @@
 
 namespace seawall {
 
+class AddressSampler;
 class AdminApi;
 class SoftStateHandler;
 
@@ -44,6 +45,12 @@ class PacketPlane {
 
   /// Returns how many packets of established sessions the workers have seen. Callable from any thread.
   virtual uint64_t count_session_packets() const = 0;
+
+  /// Returns the samplers of all workers.
+  virtual std::vector<const AddressSampler*> list_address_samplers() const = 0;
+
+  /// Returns how many kernel packets were dropped at a full receive queue. Callable from any thread.
+  virtual uint64_t count_queue_drops() const = 0;
 
   /// Returns how many datagrams to the next hop could not be sent. Callable from any thread.
   virtual uint64_t count_send_failures() const { return 0; }

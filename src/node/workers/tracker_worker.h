@@ -8,6 +8,7 @@
 
 #include "io/datagram/datagram_port.h"
 #include "node/soft_state/tracker_soft_state.h"
+#include "node/workers/address_sampler.h"
 #include "node/workers/input_age_monitor.h"
 #include "node/workers/worker_context.h"
 #include "tracker/confirmer.h"
@@ -46,6 +47,7 @@ class TrackerWorker {
   // Any thread may call these.
   /// Counts the scans that have yet to queue their companion sessions. Meanwhile the worker confirms no further one.
   void add_pending_scans(int count) { pending_scan_count_ += count; }
+  const AddressSampler& get_mirror_sampler() const { return mirror_sampler_; }
   uint64_t get_counter(tracker::Counter counter) const;
   uint64_t get_received_count() const { return received_count_.load(std::memory_order_relaxed); }
   uint64_t read_summary_drop_count() const { return summary_port_->read_drop_count(); }
@@ -77,6 +79,7 @@ class TrackerWorker {
   std::unique_ptr<DatagramPort> mirror_port_;
   std::unique_ptr<DatagramPort> summary_port_;
   InputAgeMonitor input_age_monitor_;
+  AddressSampler mirror_sampler_;
   ObserverMode observer_mode_;  ///< For the datagrams of the current process_mirror call.
   tracker::Counters counters_;
   tracker::MirrorIntake intake_;

@@ -59,6 +59,23 @@ TEST(ProtectionTest, ReportsAFaultyMirrorButNotATrackerOfAnEarlierBuild) {
   EXPECT_EQ(summarize_site("{}", R"({"recent": null})"), "Players are protected.");
 }
 
+TEST(ProtectionTest, WarnsWhileTheRulesAreFrozen) {
+  json nodes = json::array();
+  for (const char* role : {"tracker", "tracker", "tracker", "filter", "filter"}) {
+    nodes.push_back({{"name", role},
+                     {"role", role},
+                     {"is_voter", role[0] == 't'},
+                     {"state", "ready"},
+                     {"has_quorum", true},
+                     {"connected_router_count", 1}});
+  }
+  nodes[0]["state"] = "unreachable";
+  EXPECT_THAT(assess_protection(nodes).dump(), testing::Not(testing::HasSubstr("frozen")));
+  nodes[4]["state"] = "unreachable";
+  EXPECT_EQ(assess_protection(nodes).at("summary"),
+            "Players are protected, but the rules are frozen, because only 2 of 3 voters and 1 of 2 filters answer.");
+}
+
 TEST(ProtectionTest, ReportsANodeOfTheRosterThatWasNotAsked) {
   EXPECT_EQ(summarize_site("{}", R"({"is_primary": true, "peers": [{"name": "filter"}, {"name": "filter-9"}]})"),
             "Players are protected, but nothing is known about filter-9, which this cluster.toml lacks.");

@@ -1,0 +1,111 @@
+#include "node/evidence/traffic_comparison.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <nlohmann/json.hpp>
+
+namespace seawall {
+namespace {
+
+using nlohmann::json;
+
+/// deploy/prometheus/alerts.yml has the same form of limit.
+constexpr double kMissingCountMin = 100;
+constexpr double kMissingShareMin = 0.05;
+constexpr double kStandardDeviationCount = 5;
+
+struct Bounds {
+  double lower = 0;
+  double upper = 0;
+};
+
+struct PrefixCounts {
+  Bounds received;
+  Bounds forwarded;
+  Bounds mirrored;
+  Bounds tapped;
+};
+
+/// The counts of all nodes in the window of one length.
+struct Window {
+  std::map<std::string, PrefixCounts> prefixes;
+  std::map<std::string, size_t> node_counts;  ///< By role.
+  double period = 1;
+
+  void add_node(const std::string& role, const json& window) {
+    ++node_counts[role];
+    period = std::max(period, window.at("period").get<double>());
+    for (const auto& [name, bound] : {std::pair{"inner", &Bounds::lower}, {"outer", &Bounds::upper}}) {
+      for (const auto& [prefix, stages] : window.at(name).items()) {
+        PrefixCounts& counts = prefixes[prefix];
+        counts.received.*bound += stages.value("received", 0.0);
+        counts.forwarded.*bound += stages.value("forwarded", 0.0);
+        counts.mirrored.*bound += stages.value("mirrored", 0.0);
+        // Two trackers may have a tap on the same link.
+        const double tapped = stages.value("tapped", 0.0);
+        counts.tapped.*bound =
+            bound == &Bounds::lower ? std::max(counts.tapped.lower, tapped) : counts.tapped.upper + tapped;
+      }
+    }
+  }
+
+  /// Returns the share of `seen_count` that `other_count` lacks, or 0 if that is not significant.
+  double compute_missing_share(double seen_count, double other_count) const {
+    const double sampling_error = kStandardDeviationCount * std::sqrt(2 * seen_count * (period - 1));
+    const double missing_count = seen_count - other_count;
+    return missing_count > kMissingCountMin + kMissingShareMin * seen_count + sampling_error
+               ? missing_count / seen_count
+               : 0;
+  }
+};
+
+/// Keeps the largest share of each prefix, and the order of TrafficComparison.
+void add_mismatch(std::vector<TrafficMismatch>& mismatches, TrafficMismatch added) {
+  if (added.missing_share == 0) return;
+  const auto known = std::ranges::find(mismatches, added.prefix, &TrafficMismatch::prefix);
+  if (known == mismatches.end()) {
+    mismatches.push_back(std::move(added));
+  } else if (known->missing_share < added.missing_share) {
+    *known = std::move(added);
+  }
+  std::ranges::stable_sort(mismatches, std::greater<>(), &TrafficMismatch::missing_share);
+}
+
+}  // namespace
+
+TrafficComparison compare_traffic(const json& nodes) {
+  std::map<std::string, Window> windows;
+  std::map<std::string, size_t> node_counts;
+  for (const json& node : nodes) {
+    ++node_counts[node.at("role")];
+    if (!node.contains("prefix_traffic")) continue;
+    for (const auto& [length, window] : node.at("prefix_traffic").items())
+      windows[length].add_node(node.at("role"), window);
+  }
+  TrafficComparison result;
+  for (auto& [length, window] : windows) {
+    const bool has_all_filters = window.node_counts["filter"] == node_counts["filter"];
+    const bool has_all_trackers = window.node_counts["tracker"] == node_counts["tracker"];
+    bool has_unfiltered_prefix = false;
+    double received_count = 0;
+    for (const auto& [prefix, counts] : window.prefixes) {
+      received_count += counts.received.upper;
+      if (has_all_filters) {
+        const double share =
+            window.compute_missing_share(std::max(counts.mirrored.lower, counts.tapped.lower), counts.received.upper);
+        has_unfiltered_prefix |= share > 0;
+        add_mismatch(result.unfiltered, {prefix, share, length});
+      }
+      if (has_all_trackers) {
+        const double share =
+            window.compute_missing_share(counts.forwarded.lower, counts.mirrored.upper + counts.tapped.upper);
+        add_mismatch(result.unmirrored, {prefix, share, length});
+      }
+    }
+    result.are_filters_unused |= has_unfiltered_prefix && received_count == 0;
+  }
+  return result;
+}
+
+}  // namespace seawall

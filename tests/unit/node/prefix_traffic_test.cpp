@@ -1,0 +1,135 @@
+#include "node/evidence/prefix_traffic.h"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "node/evidence/traffic_comparison.h"
+#include "packet/builder.h"
+#include "rules/formats/parser.h"
+#include "rules/lookup/rule_set.h"
+
+namespace seawall {
+namespace {
+
+using namespace std::chrono_literals;
+using enum TrafficStage;
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+
+constexpr const char* kServer = "198.51.100.7";
+constexpr const char* kNestedServer = "198.51.100.200";
+
+struct TestNode {
+  explicit TestNode(Role node_role) : role(node_role), traffic(role, {&sampler}) {}
+
+  Role role;
+  AddressSampler sampler;
+  PrefixTraffic traffic;
+  uint64_t gap_count = 0;
+};
+
+/// One filter and two trackers, on a simulated clock.
+class PrefixTrafficTest : public testing::Test {
+ protected:
+  void add_packets(TestNode& node, TrafficStage stage, size_t count, const char* server = kServer,
+                   const char* client = "203.0.113.9") {
+    const Bytes datagram = build_datagram({.source = parse_address(client),
+                                           .destination = parse_address(server),
+                                           .protocol = kProtocolUdp,
+                                           .source_port = 40000,
+                                           .destination_port = 7777});
+    node.sampler.sample_batch(count, now, [&](size_t /*index*/) { return std::pair{ByteView(datagram), stage}; });
+  }
+
+  /// Calls `add_traffic` once per read interval, and expects no mismatch at any time if `is_healthy`.
+  void run_for(Duration duration, const std::function<void()>& add_traffic, bool is_healthy = false) {
+    for (const Instant end = now + duration; now < end;) {
+      add_traffic();
+      now += PrefixTraffic::kReadInterval;
+      for (TestNode* node : {&filter, &tracker, &other_tracker})
+        node->traffic.read_samples(&rules, node->gap_count, now);
+      if (!is_healthy) continue;
+      const TrafficComparison comparison = compare_nodes();
+      ASSERT_THAT(comparison.unfiltered, IsEmpty());
+      ASSERT_THAT(comparison.unmirrored, IsEmpty());
+    }
+  }
+
+  TrafficComparison compare_nodes() {
+    auto nodes = nlohmann::json::array();
+    for (const TestNode* node : {&filter, &tracker, &other_tracker}) {
+      nodes.push_back({{"role", to_string(node->role)}, {"prefix_traffic", node->traffic.format_windows(now)}});
+    }
+    return compare_traffic(nodes);
+  }
+
+  const rules::RuleSet rules{rules::parse_rules(R"(version = 1
+      protected = [{prefix = "198.51.100.0/24"}, {prefix = "198.51.100.128/25"}])",
+                                                "test")};
+  Instant now = Instant() + 1h;
+  TestNode filter{Role::kFilter};
+  TestNode tracker{Role::kTracker};
+  TestNode other_tracker{Role::kTracker};
+};
+
+TEST_F(PrefixTrafficTest, NamesOnlyThePrefixOfWhichAQuarterBypassesTheFilters) {
+  run_for(40s, [&] {
+    add_packets(filter, kReceived, 300, kServer);
+    add_packets(filter, kReceived, 150, kNestedServer);
+    add_packets(tracker, kMirrored, 300, kServer);
+    add_packets(other_tracker, kMirrored, 200, kNestedServer);
+  });
+  EXPECT_THAT(compare_nodes().unfiltered, ElementsAre(Field(&TrafficMismatch::prefix, "198.51.100.128/25")));
+  EXPECT_FALSE(compare_nodes().are_filters_unused);
+}
+
+TEST_F(PrefixTrafficTest, ReportsUnusedFiltersWithinTenSeconds) {
+  run_for(10s, [&] { add_packets(tracker, kTapped, 100); });
+  EXPECT_TRUE(compare_nodes().are_filters_unused);
+}
+
+TEST_F(PrefixTrafficTest, ReportsForwardedPacketsThatTheMirrorLacks) {
+  run_for(10s, [&] { add_packets(filter, kForwarded, 100); });
+  EXPECT_THAT(compare_nodes().unmirrored, ElementsAre(Field(&TrafficMismatch::prefix, "198.51.100.0/24")));
+}
+
+TEST_F(PrefixTrafficTest, AcceptsTwoTapsOnOneLinkAndInternalTraffic) {
+  const auto add_traffic = [&] {
+    add_packets(filter, kReceived, 100);
+    add_packets(filter, kForwarded, 100);
+    for (TestNode* node : {&tracker, &other_tracker}) add_packets(*node, kTapped, 100);
+    for (const char* client : {"10.0.0.1", kNestedServer}) add_packets(tracker, kMirrored, 150, kServer, client);
+  };
+  run_for(40s, add_traffic, /*is_healthy=*/true);
+}
+
+TEST_F(PrefixTrafficTest, AcceptsAQuietPrefixThatAFloodHidesFromTheSample) {
+  const auto add_traffic = [&] {
+    add_packets(filter, kReceived, 2'500'000, kServer);
+    add_packets(filter, kReceived, 50, kNestedServer);
+    add_packets(tracker, kMirrored, 50, kNestedServer);
+  };
+  run_for(40s, add_traffic, /*is_healthy=*/true);
+}
+
+TEST_F(PrefixTrafficTest, AcceptsABurstThatTheMirrorDeliversEarlierOrLater) {
+  run_for(35s, [] {}, /*is_healthy=*/true);
+  for (const auto& [node, stage] : {std::pair{&tracker, kMirrored}, {&filter, kReceived}, {&filter, kForwarded}}) {
+    add_packets(*node, stage, 400);
+    run_for(500ms, [] {}, /*is_healthy=*/true);
+  }
+  run_for(35s, [] {}, /*is_healthy=*/true);
+}
+
+TEST_F(PrefixTrafficTest, ClaimsNothingFromIncompleteCounts) {
+  const auto add_traffic = [&] {
+    add_packets(tracker, kMirrored, 100);
+    ++filter.gap_count;
+  };
+  run_for(40s, add_traffic, /*is_healthy=*/true);
+}
+
+}  // namespace
+}  // namespace seawall
