@@ -246,6 +246,7 @@ NodeReport Node::collect_report() {
       .connected_router_count = static_cast<size_t>(std::popcount(bfd_.get_state(kUsableEndpointIndex).up_peers))};
   run_on_replica([&](Replica& replica, Instant now) {
     report.replica = replica.get_status(now);
+    report.replica.counters.delays.apply = host_.get_iteration_delays();
     report.replica.is_under_pressure |= plane_->is_under_pressure(now);
     if (report.replica.unready_reason.empty() && state_.get_workers().is_loading_hints()) {
       report.replica.unready_reason = "loading the flows that have no session";
@@ -256,6 +257,7 @@ NodeReport Node::collect_report() {
     report.has_stalled_worker = state_.get_workers().has_stalled_worker(now);
     report.uptime = now - start_instant_;
   });
+  plane_->add_stage_delays(report.replica.counters.delays);
   report.is_stop_pending = stop_request_.is_pending();
   const ClusterConfig& cluster = state_.get_cluster();
   report.is_bfd_slow = report.replica.routing.detection_time > 2 * cluster.bfd_multiplier * cluster.bfd_interval;

@@ -40,6 +40,11 @@ const std::vector<Metric>& get_metrics() {
         {Counter::kSummariesReceived, "received"},
         {Counter::kSummariesShed, "shed"},
         {Counter::kSummariesResent, "resent"}}},
+      {"summary_datagrams",
+       "Summary datagrams that were sent again after a loss, or given up without an acknowledgement",
+       "event",
+       {{Counter::kSummaryDatagramsRetransmitted, "retransmitted"},
+        {Counter::kSummaryDatagramsUnacknowledged, "unacknowledged"}}},
       {"owner_link_errors",
        "Summary datagrams that were refused, could not be sent, or arrived before the node could use them",
        "reason",
@@ -154,6 +159,10 @@ class TrackerPlane final : public PacketPlane, private SessionListener {
 
   bool is_under_pressure(Instant now) const override {
     return std::ranges::any_of(workers_, [now](const auto& worker) { return worker->is_under_pressure(now); });
+  }
+
+  void add_stage_delays(replication::StageDelays& delays) const override {
+    for (const auto& worker : workers_) worker->add_stage_delays(delays);
   }
 
   uint64_t count_session_packets() const override {

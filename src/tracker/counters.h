@@ -17,6 +17,8 @@ enum class Counter : uint8_t {
   kSummariesReceived,
   kSummariesShed,
   kSummariesResent,
+  kSummaryDatagramsRetransmitted,
+  kSummaryDatagramsUnacknowledged,
   kSummaryDatagramsRejected,
   kSummaryDatagramsReplayed,
   kSummaryDatagramsUnsent,

@@ -22,11 +22,6 @@ bool run_cipher(EVP_CIPHER_CTX* context, const uint8_t* header, const uint8_t* i
          (!encrypts || EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, SummaryCipher::kTagSize, tag) == 1);
 }
 
-uint32_t hash_endpoint(const Endpoint& endpoint) {
-  const std::array<uint64_t, 3> words{endpoint.address.high, endpoint.address.low, endpoint.port};
-  return static_cast<uint32_t>(XXH3_64bits(words.data(), sizeof(words)));
-}
-
 /// Appends the summaries that start `input`, and returns the bytes that follow them.
 ByteView decode_summaries(ByteView input, std::vector<FlowSummary>& summaries) {
   while (decode_summary(input, summaries.emplace_back())) {
@@ -44,7 +39,25 @@ struct [[gnu::packed]] Trailer {
 
 static_assert(sizeof(Trailer) == SummaryCipher::kTrailerSize);
 
+/// The end of the link trailer.
+struct [[gnu::packed]] LinkTrailer {
+  uint32_t source_hash;
+  uint8_t acknowledgement_count;
+  uint8_t version;
+};
+
+static_assert(1 + sizeof(LinkTrailer) == SummaryCipher::kLinkTrailerSizeMin);
+
+constexpr size_t kBodySizeMax = SummaryRouter::kBlockSize + SummaryCipher::kLinkTrailerSizeMin + sizeof(Trailer);
+static_assert(kBodySizeMax == 1360, "the limit of wire version 2");
+constexpr size_t kDatagramSizeMax = SummaryCipher::kHeaderSize + kBodySizeMax + SummaryCipher::kTagSize;
+
 }  // namespace
+
+uint32_t SummaryCipher::hash_endpoint(const Endpoint& endpoint) {
+  const std::array<uint64_t, 3> words{endpoint.address.high, endpoint.address.low, endpoint.port};
+  return static_cast<uint32_t>(XXH3_64bits(words.data(), sizeof(words)));
+}
 
 SummaryCipher::SummaryCipher(RotatingKey key, const Endpoint& local_endpoint)
     : local_endpoint_hash_(hash_endpoint(local_endpoint)), key_(std::move(key)) {
@@ -71,37 +84,53 @@ void SummaryCipher::update_contexts() {
   if (keys.alternate) alternate_decryption_ = create_context(*keys.alternate, false);
 }
 
-std::span<const ByteView> SummaryCipher::seal_outbox(SummaryRouter::Outbox& outbox, bool is_late, Tick tick) {
+void SummaryCipher::begin_sealing(size_t datagram_count) {
   update_contexts();
-  constexpr size_t kOverhead = kHeaderSize + kTrailerSize + kTagSize;
-  const Trailer trailer{0, kTrailerVersion, tick.value, hash_endpoint(outbox.destination)};
-  constexpr size_t kBlockSize = SummaryRouter::kBlockSize;
-  const size_t total_size = std::exchange(outbox.size, 0);
-  sealed_bytes_.resize(std::max(sealed_bytes_.size(), total_size + (total_size / kBlockSize + 1) * kOverhead));
+  sealed_bytes_.resize(std::max(sealed_bytes_.size(), datagram_count * kDatagramSizeMax));
   sealed_datagrams_.clear();
-  for (size_t offset = 0; offset < total_size; offset += kBlockSize) {
-    const size_t size = std::min(kBlockSize, total_size - offset);
-    uint8_t* header = &sealed_bytes_[offset + sealed_datagrams_.size() * kOverhead];
-    ++nonce_[0];
-    header[0] = kFormatVersion;
-    header[1] = is_late ? 1 : 0;
-    std::memcpy(header + 2, nonce_.data(), kNonceSize);
-    uint8_t* body = header + kHeaderSize;
-    std::memcpy(body, &outbox.buffer[offset], size);
-    std::memcpy(body + size, &trailer, kTrailerSize);
-    const bool is_sealed =
-        run_cipher(encryption_.get(), header, body, body, size + kTrailerSize, body + size + kTrailerSize);
-    SEAWALL_ASSERT(is_sealed);
-    sealed_datagrams_.emplace_back(header, size + kOverhead);
-  }
+}
+
+void SummaryCipher::seal_datagram(ByteView block, std::span<const uint64_t> numbers, const Endpoint& destination,
+                                  bool is_late, Tick tick) {
+  using codec_detail::store_value;
+  SEAWALL_ASSERT(block.size() + numbers.size_bytes() <= SummaryRouter::kBlockSize);
+  uint8_t* const header = &sealed_bytes_[sealed_datagrams_.size() * kDatagramSizeMax];
+  ++nonce_[0];
+  header[0] = kFormatVersion;
+  header[1] = is_late ? 1 : 0;
+  std::memcpy(header + 2, nonce_.data(), kNonceSize);
+  uint8_t* const body = header + kHeaderSize;
+  uint8_t* end = store_value(std::ranges::copy(block, body).out, uint8_t{0});
+  for (const uint64_t number : numbers) end = store_value(end, number);
+  end = store_value(end, LinkTrailer{local_endpoint_hash_, static_cast<uint8_t>(numbers.size()), kLinkTrailerVersion});
+  end = store_value(end, Trailer{0, kTrailerVersion, tick.value, hash_endpoint(destination)});
+  const bool is_sealed = run_cipher(encryption_.get(), header, body, body, end - body, end);
+  SEAWALL_ASSERT(is_sealed);
+  sealed_datagrams_.emplace_back(header, end + kTagSize);
+}
+
+std::span<const ByteView> SummaryCipher::seal_blocks(ByteView blocks, const Endpoint& destination, bool is_late,
+                                                     Tick tick) {
+  begin_sealing(blocks.size() / SummaryRouter::kBlockSize + 1);
+  do {
+    const ByteView block = blocks.first(std::min(SummaryRouter::kBlockSize, blocks.size()));
+    seal_datagram(block, {}, destination, is_late, tick);
+    blocks = blocks.subspan(block.size());
+  } while (!blocks.empty());
+  return sealed_datagrams_;
+}
+
+std::span<const ByteView> SummaryCipher::seal_acknowledgements(std::span<const uint64_t> numbers,
+                                                               const Endpoint& destination, Tick tick) {
+  begin_sealing(1);
+  seal_datagram({}, numbers, destination, false, tick);
   return sealed_datagrams_;
 }
 
 SummaryCipher::OpenResult SummaryCipher::open_datagram(ByteView datagram, Tick tick,
                                                        std::vector<FlowSummary>& summaries) {
   constexpr size_t kOverhead = kHeaderSize + kTagSize;
-  std::array<uint8_t, SummaryRouter::kBlockSize + kTrailerSize>
-      block;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  std::array<uint8_t, kBodySizeMax> block;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   if (datagram.size() <= kOverhead || datagram.size() > kOverhead + block.size() || datagram[0] != kFormatVersion) {
     return OpenResult::kRejected;
   }
@@ -115,9 +144,29 @@ SummaryCipher::OpenResult SummaryCipher::open_datagram(ByteView datagram, Tick t
   update_contexts();
   if (!try_decrypt(decryption_) && !try_decrypt(alternate_decryption_)) return OpenResult::kRejected;
   const size_t old_count = summaries.size();
-  const OpenResult result = check_freshness(datagram, decode_summaries({block.data(), size}, summaries), tick);
-  if (result < OpenResult::kTimely) summaries.resize(old_count);
+  const ByteView padding = decode_summaries({block.data(), size}, summaries);
+  const OpenResult result = check_freshness(datagram, padding, tick);
+  if (result < OpenResult::kTimely) {
+    summaries.resize(old_count);
+  } else {
+    read_envelope(datagram, padding.first(padding.size() - kTrailerSize));
+  }
   return result;
+}
+
+void SummaryCipher::read_envelope(ByteView datagram, ByteView padding) {
+  envelope_.number = ByteReader(datagram.subspan(2)).read<uint64_t>();
+  envelope_.source_hash.reset();
+  envelope_.acknowledged_numbers.clear();
+  if (padding.size() < kLinkTrailerSizeMin) return;
+  const auto trailer = codec_detail::load_value<LinkTrailer>(padding.last(sizeof(LinkTrailer)).data());
+  const size_t size = trailer.acknowledgement_count * sizeof(uint64_t) + sizeof(LinkTrailer);
+  if (trailer.version != kLinkTrailerVersion || size >= padding.size()) return;
+  envelope_.source_hash = uint32_t{trailer.source_hash};
+  ByteReader reader(padding.last(size));
+  for (size_t count = 0; count < trailer.acknowledgement_count; ++count) {
+    envelope_.acknowledged_numbers.push_back(reader.read<uint64_t>());
+  }
 }
 
 SummaryCipher::OpenResult SummaryCipher::check_freshness(ByteView datagram, ByteView padding, Tick tick) {

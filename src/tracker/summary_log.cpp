@@ -24,20 +24,13 @@ void SummaryLog::append_summaries(std::span<const FlowSummary> summaries, const 
   }
 }
 
-void SummaryLog::start_replay(const OwnerSlotSet& slots, Instant now, Instant since) {
+void SummaryLog::start_replay(const OwnerSlotSet& slots, Instant now) {
   if (block_count_ == 0) return;
-  Replay replay{slots, now, since, get_block(block_count_ - 1).end_time - kBlockDurationMax, block_count_};
-  for (Replay& running : replays_) {
-    if (since == Instant::min()) running.slots &= ~slots;
-    // A new owner that was silent may also have missed what the replay of the whole log has sent so far.
-    if (running.since == Instant::min() && (running.slots & slots).any()) {
-      replay.since = std::min(replay.since, get_block(running.block_count - 1).end_time);
-    }
-  }
+  Replay replay{slots, now, get_block(block_count_ - 1).end_time - kBlockDurationMax, block_count_};
+  for (Replay& running : replays_) running.slots &= ~slots;
   std::erase_if(replays_, [](const Replay& running) { return running.slots.none(); });
   if (replays_.size() == kReplayCountMax) {
     replay.slots |= replays_.back().slots;
-    replay.since = std::min(replay.since, replays_.back().since);
     replays_.pop_back();
   }
   replays_.push_back(replay);
@@ -56,8 +49,7 @@ void SummaryLog::advance_replay(Replay& replay, Instant now, Duration age_max,
   for (size_t count = 0; count < kBlocksPerCallMax && replay.block_count != 0; ++count, --replay.block_count) {
     const Block& block = get_block(replay.block_count - 1);
     const bool is_overwritten = block_count_ - replay.block_count >= blocks_.size();
-    if (is_overwritten || block.end_time < replay.since ||
-        now - block.end_time > std::min(kRetention, age_max - kBlockDurationMax)) {
+    if (is_overwritten || now - block.end_time > std::min(kRetention, age_max - kBlockDurationMax)) {
       replay.block_count = 0;
       return;
     }

@@ -16,7 +16,7 @@ inline constexpr size_t kOwnerSlotCount = 4096;
 using OwnerSlotSet = std::bitset<kOwnerSlotCount>;
 
 /// A ring buffer of the summaries that one worker created recently, from which it replays those of the slots whose
-/// owner has changed or was silent. See journal/summary-resending.md.
+/// owner has changed. See journal/summary-resending.md.
 class SummaryLog {
  public:
   /// As long as an owner keeps a half-open flow.
@@ -27,9 +27,9 @@ class SummaryLog {
   /// `slots` is parallel to `summaries`. Overwrites the oldest entries if the log is full.
   void append_summaries(std::span<const FlowSummary> summaries, const uint16_t* slots, Instant now);
 
-  /// Starts a replay of the present entries of `slots`, which ends at the blocks from before `since`. Unfinished
-  /// replays continue beside it. At kReplayCountMax, it takes over the slots and the end of the newest one instead.
-  void start_replay(const OwnerSlotSet& slots, Instant now, Instant since = Instant::min());
+  /// Starts a replay of the present entries of `slots`. Unfinished replays of other slots continue beside it. At
+  /// kReplayCountMax, it takes over the slots of the newest one instead.
+  void start_replay(const OwnerSlotSet& slots, Instant now);
   bool is_replaying() const { return !replays_.empty(); }
   /// Appends the replayed entries that are due to `summaries`. The newest come first, because their handshakes are
   /// the ones that the previous owner did not complete. The pace follows the rate at which they were logged: a burst
@@ -54,7 +54,6 @@ class SummaryLog {
   struct Replay {
     OwnerSlotSet slots;
     Instant start;
-    Instant since;
     Instant newest_block_start;  ///< The replay is paced from this time, so it skips a final idle period.
     uint64_t block_count;        ///< The blocks below this number are not yet replayed. Zero ends the replay.
   };

@@ -33,17 +33,6 @@ void SummaryRouter::set_trackers(const ClusterConfig& cluster, const std::bitset
   handover_end_ = now + kHandoverDuration;
 }
 
-void SummaryRouter::start_resending(const NodeConfig& tracker, Instant since, Instant now) {
-  OwnerSlotSet slots;
-  for (size_t worker_index = 0; worker_index < tracker.worker_count; ++worker_index) {
-    const Endpoint destination = get_summary_endpoint(tracker, worker_index);
-    for (size_t slot = 0; slot < kOwnerSlotCount; ++slot) {
-      if (outboxes_[owners_[slot]].destination == destination) slots.set(slot);
-    }
-  }
-  if (slots.any()) log_.start_replay(slots, now, since);
-}
-
 uint16_t SummaryRouter::find_or_add_outbox(const Endpoint& destination) {
   const auto index = std::ranges::find(outboxes_, destination, &Outbox::destination) - outboxes_.begin();
   if (index == std::ssize(outboxes_)) outboxes_.push_back({destination});
@@ -131,7 +120,8 @@ inline void SummaryRouter::append_summary(const FlowSummary& summary, Outbox& ou
 
 void SummaryRouter::remove_unsent_summaries(const std::function<bool(const FlowSummary&)>& is_outdated) {
   for (Outbox& outbox : get_outboxes()) {
-    const Bytes encoded(outbox.buffer.data(), outbox.buffer.data() + std::exchange(outbox.size, 0));
+    const ByteView blocks = outbox.take_blocks();
+    const Bytes encoded(blocks.begin(), blocks.end());
     for (size_t offset = 0; offset < encoded.size(); offset += kBlockSize) {
       ByteView block = ByteView(encoded).subspan(offset, std::min(kBlockSize, encoded.size() - offset));
       for (FlowSummary summary; decode_summary(block, summary);) {

@@ -4,6 +4,7 @@
 #include <bitset>
 #include <functional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/time.h"
@@ -22,7 +23,7 @@ namespace seawall::tracker {
 class SummaryRouter {
  public:
   /// Summaries are packed into blocks of this size, zero-padded. A sealed block fits an MTU of 1,500 bytes.
-  static constexpr size_t kBlockSize = 1350;
+  static constexpr size_t kBlockSize = 1343;
   static constexpr Duration kHandoverDuration = std::chrono::seconds(2);
   /// Over a million summaries: a second of a worker's share of 2 million half-open flows per second.
   static constexpr size_t kLogBytes = size_t{24} << 20U;
@@ -31,7 +32,10 @@ class SummaryRouter {
   struct Outbox {
     Endpoint destination;
     Bytes buffer;
-    size_t size = 0;  ///< The used part of `buffer`. The caller sends it and resets this.
+    size_t size = 0;  ///< The used part of `buffer`.
+
+    /// Empties the outbox. The result is valid until the next summary is added.
+    ByteView take_blocks() { return {buffer.data(), std::exchange(size, 0)}; }
   };
 
   /// `local_endpoint` is this worker's own summary address.
@@ -40,13 +44,10 @@ class SummaryRouter {
   /// Call it whenever the cluster or the usable trackers change.
   void set_trackers(const ClusterConfig& cluster, const std::bitset<kNodeCountMax>& usable_trackers, Instant now);
 
-  /// Starts to resend the summaries from `since` on whose owner is a worker of `tracker`.
-  void start_resending(const NodeConfig& tracker, Instant since, Instant now);
-
   /// Puts `summaries` in the outboxes, and appends those that this worker owns to `owned`.
   void route_summaries(std::span<const FlowSummary> summaries, Instant now, std::vector<FlowSummary>& owned);
 
-  /// Returns whether a change of owners or start_resending has left summaries to resend.
+  /// Returns whether a change of owners has left summaries to resend.
   bool is_resending() const { return log_.is_replaying(); }
   /// Routes those that are due, except those of flows that have a strong session in `table`. Returns how
   /// many. Their arrival time is no evidence, so the caller must treat them as late. Those older than

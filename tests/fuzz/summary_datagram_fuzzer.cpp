@@ -20,10 +20,7 @@ bool test_input(ByteView input) {
   SEAWALL_ASSERT(cipher.open_datagram(input, {}, summaries) < kTimely);
   if (input.size() <= sizeof(Tick) || input.size() > sizeof(Tick) + tracker::SummaryRouter::kBlockSize) return false;
 
-  const Bytes block(input.begin() + sizeof(Tick), input.end());
-  tracker::SummaryRouter::Outbox outbox{{}, block};
-  outbox.size = block.size();
-  const ByteView sealed = cipher.seal_outbox(outbox, false, ByteReader(input).read<Tick>())[0];
+  const ByteView sealed = cipher.seal_blocks(input.subspan(sizeof(Tick)), {}, false, ByteReader(input).read<Tick>())[0];
   const bool is_accepted = cipher.open_datagram(sealed, {}, summaries) >= kTimely;
   const size_t summary_count = is_accepted ? summaries.size() : 0;
   SEAWALL_ASSERT(cipher.open_datagram(sealed, {}, summaries) < kTimely && summaries.size() == summary_count);

@@ -52,6 +52,7 @@ def test_metrics_follow_the_node(cluster: LocalCluster) -> None:
     assert metrics['seawall_sessions{proof="strong"}'] == 1
     assert metrics['seawall_rule_version{stage="running"}'] == 1
     assert metrics["seawall_packets_forwarded_total"] == 1
+    assert metrics['seawall_session_stage_seconds_count{stage="apply"}'] > 0
     wait_until(lambda: read_metrics(cluster)["seawall_quorum"] == 1)
 
     cluster.run("drain", "filter-2")

@@ -30,6 +30,17 @@ class MetricSet {
         to_double(value);
   }
 
+  void add_histogram(const std::string& name, const std::string& help, const DelayHistogram& delays, Labels labels) {
+    auto& histogram = add_sample(name, help, prometheus::MetricType::Histogram, std::move(labels)).histogram;
+    histogram.sample_sum = delays.sum.count();
+    for (size_t index = 0; index < DelayHistogram::kBoundsMilliseconds.size(); ++index) {
+      histogram.sample_count += delays.counts.at(index);
+      const std::chrono::milliseconds bound(DelayHistogram::kBoundsMilliseconds.at(index));
+      histogram.bucket.push_back({histogram.sample_count, to_double(bound)});
+    }
+    histogram.sample_count += delays.counts.back();
+  }
+
   std::string serialize() const {
     std::vector<prometheus::MetricFamily> families;
     families.reserve(families_.size());
@@ -103,6 +114,10 @@ void add_table_metrics(MetricSet& metrics, const replication::Status& replica) {
   metrics.add_gauge("under_pressure", "1 while new sessions are refused or delayed for capacity.",
                     replica.is_under_pressure);
   metrics.add_gauge("pending_inserts", "Confirmed flows that are not yet sessions.", replica.pending_insert_count);
+  for (const auto& [name, stage] : replication::kStageNames) {
+    metrics.add_histogram("session_stage_seconds", "Delays between a handshake and its session.",
+                          replica.counters.delays.*stage, {{"stage", std::string(name)}});
+  }
   metrics.add_gauge("pending_refreshes", "Reported refreshes that are not yet applied.", replica.dirty_count);
 }
 

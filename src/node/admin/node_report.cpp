@@ -35,6 +35,12 @@ nlohmann::json format_counters(const std::vector<NamedValue>& values) {
   return counters;
 }
 
+nlohmann::json format_stage_delay_maxima(const replication::StageDelays& delays) {
+  auto maxima = nlohmann::json::object();
+  for (const auto& [name, stage] : replication::kStageNames) maxima[name] = to_seconds((delays.*stage).max);
+  return maxima;
+}
+
 nlohmann::json format_peers(const replication::Status& status) {
   auto peers = nlohmann::json::array();
   for (const replication::PeerStatus& peer : status.nodes) {
@@ -141,6 +147,7 @@ nlohmann::json format_status(const NodeReport& report) {
       {"hold_remaining_seconds", to_seconds(replica.hold_remaining)},
       {"shortest_hold_remaining_seconds", to_seconds(report.shortest_hold_remaining)},
       {"lag_seconds", to_seconds(replica.lag)},
+      {"session_stage_seconds_max", format_stage_delay_maxima(replica.counters.delays)},
       {"snapshot_fraction", replica.snapshot_fraction ? nlohmann::json(*replica.snapshot_fraction) : nullptr},
       {"router_count", report.router_count},
       {"connected_router_count", report.connected_router_count},

@@ -209,9 +209,9 @@ void ReplicaHost::run_loop(const std::stop_token& stop_token) {
       spdlog::log(stall->duration < kLoggedStallMin ? spdlog::level::debug : spdlog::level::info,
                   "an iteration of the replication thread took {}", stall->description);
     }
-    if (has_served_ && state_.get_node().role == Role::kFilter) {
-      core_sharing.update_affinity(monitor.get_wait_time(), now);
-    }
+    if (!has_served_) continue;
+    iteration_delays_.record_delay(monitor.get_last_duration());
+    if (state_.get_node().role == Role::kFilter) core_sharing.update_affinity(monitor.get_wait_time(), now);
   }
   has_flush_failed_ = !flush_disk_image();
   if (has_flush_failed_) disk_.report_problem("the table could not be saved, so the image lacks the newest sessions");

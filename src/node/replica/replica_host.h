@@ -45,6 +45,8 @@ class ReplicaHost final : private replication::Environment {
   std::future<replication::RequestResult> submit_request(RequestStarter start);
   void set_class_move_progress(const replication::ClassMoveProgress& progress);
   const DiskStore& get_disk() const { return disk_; }
+  /// Only a task may call it.
+  const DelayHistogram& get_iteration_delays() const { return iteration_delays_; }
   PeerNetwork& get_network() { return network_; }
 
   // ---- The replication thread ----
@@ -114,6 +116,7 @@ class ReplicaHost final : private replication::Environment {
   bool is_stopped_ = false;
 
   bool has_served_ = false;
+  DelayHistogram iteration_delays_;
   bool has_flush_failed_ = false;
   uint64_t image_failure_count_ = 0;
   Instant next_roster_check_ = Instant::min();

@@ -40,6 +40,7 @@ std::optional<StallMonitor::Stall> StallMonitor::end_iteration() {
   const Duration total = std::exchange(total_duration_, {});
   const Duration longest = std::exchange(longest_duration_, {});
   const Duration cpu_time = get_cpu_time(usage_) - get_cpu_time(previous);
+  last_duration_ = total;
   wait_time_ = total - cpu_time;
   if (total < duration_min_) return std::nullopt;
   // NOLINTBEGIN(*-union-access): glibc declares the counts in unions

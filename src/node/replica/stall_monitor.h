@@ -27,6 +27,7 @@ class StallMonitor {
   void end_sleep(Instant deadline, Instant now);
   /// Starts the next iteration. Returns a value if the steps of this one took at least `duration_min`.
   std::optional<Stall> end_iteration();
+  [[nodiscard]] Duration get_last_duration() const { return last_duration_; }
   /// Returns the part of the last iteration in which the thread did not run.
   [[nodiscard]] Duration get_wait_time() const { return wait_time_; }
 
@@ -35,6 +36,7 @@ class StallMonitor {
   Instant step_start_;
   Duration total_duration_{};
   Duration longest_duration_{};
+  Duration last_duration_{};
   Duration wait_time_{};
   std::string_view longest_name_;
   rusage usage_{};

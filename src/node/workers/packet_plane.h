@@ -43,6 +43,9 @@ class PacketPlane {
   /// `mirror_packets` with the label `direction` (`inbound`, `outbound`).
   virtual std::vector<NamedValue> get_counters() const = 0;
 
+  /// Adds the stages that the workers measure. Callable from any thread.
+  virtual void add_stage_delays(replication::StageDelays& /*delays*/) const {}
+
   /// Returns how many packets of established sessions the workers have seen. Callable from any thread.
   virtual uint64_t count_session_packets() const = 0;
 

@@ -22,8 +22,6 @@ constexpr Duration kBusyReadInterval = 600us;
 constexpr Duration kRateSampleInterval = 50ms;
 /// Resending pauses from this backlog on, because a full queue would lose the packets of newer handshakes.
 constexpr Duration kResendBacklogAgeMax = 40ms;
-/// From the failure of a link until BatchView::silent_trackers shows it.
-constexpr Duration kSilenceDetectionDelayMax = 200ms;
 constexpr Duration kStallDurationMin = 200ms;
 constexpr Duration kStallRecoveryDuration = 1s;
 /// Within one iteration, summaries are confirmed in batches of at least this size, so that their cache misses overlap.
@@ -56,8 +54,10 @@ TrackerWorker::TrackerWorker(const TrackerWorkerOptions& options, TrackerHintQue
       summary_port_(std::move(summary_port)),
       intake_(options.table, options.address_index, counters_),
       router_(options.secrets.derive_key(KeyPurpose::kFlowOwner), summary_port_->get_local_endpoint()),
-      cipher_(options.secrets.get_rotating_key(AuthenticationPurpose::kFlowSummary),
-              summary_port_->get_local_endpoint()),
+      transport_(
+          options.secrets.get_rotating_key(AuthenticationPurpose::kFlowSummary), summary_port_->get_local_endpoint(),
+          [this](std::span<const ByteView> datagrams, const Endpoint& owner) { summary_port_->send(datagrams, owner); },
+          counters_),
       confirmer_(tracker::ConfirmerOptions::for_worker(options.max_sessions, options.worker_count,
                                                        options.secrets.derive_key(KeyPurpose::kLocalCache)),
                  options.table, options.address_index, counters_),
@@ -82,6 +82,7 @@ void TrackerWorker::run_until_stopped(WorkerHandle& handle) {
       queue->consume_all([&](const SessionKey& key) { confirmer_.record_companion(key, view.now); });
     }
     const uint64_t previous_shed_count = counters_[Counter::kSummariesShed];
+    if (!mirrored.empty()) record_mirror_delay(mirrored.front());
     input_age_monitor_.begin_batch(view.now, mirrored.size());
     observer_mode_ = view.observer_mode;
     for (auto remaining = mirrored; !remaining.empty();) {
@@ -103,6 +104,7 @@ void TrackerWorker::run_until_stopped(WorkerHandle& handle) {
       if (backlog_age < kResendBacklogAgeMax) resend_summaries(view);
       flush_summaries(read_clock());
     }
+    run_transport_timers(view);
     if (!flush_deadline_ && router_.is_resending()) flush_deadline_ = view.now + kFlushDelay;
     submit_confirmations(handle);
     publish_counters();
@@ -112,6 +114,7 @@ void TrackerWorker::run_until_stopped(WorkerHandle& handle) {
 
     timeout = backlogs_[0].empty() && backlogs_[1].empty() ? Duration(WorkerHandle::kReceiveTimeoutMax) : kFlushDelay;
     if (flush_deadline_) timeout = *flush_deadline_ - view.now;
+    if (transport_.get_deadline() < view.now + timeout) timeout = transport_.get_deadline() - view.now;
     if (const auto request_time = confirmer_.find_next_request_time()) {
       timeout = std::clamp<Duration>(*request_time - view.now, 0ns, std::max<Duration>(timeout, 0ns));
     }
@@ -119,8 +122,25 @@ void TrackerWorker::run_until_stopped(WorkerHandle& handle) {
   flush_summaries(read_clock());
 }
 
+void TrackerWorker::record_mirror_delay(const Datagram& oldest) {
+  const auto arrival_time = mirror_port_->get_arrival_time(oldest);
+  const bool has_timestamp = arrival_time != std::chrono::system_clock::time_point{};  // AF_XDP has none.
+  const Duration age = has_timestamp ? std::chrono::system_clock::now() - arrival_time : 0ns;
+  mirror_delays_.record_delay(std::max(age, mirror_port_->get_backlog_age()));
+}
+
+void TrackerWorker::add_stage_delays(replication::StageDelays& delays) const {
+  const std::scoped_lock lock(delay_mutex_);
+  delays.mirror_queue.merge(published_mirror_delays_);
+  delays.summary.merge(published_summary_delays_);
+}
+
 void TrackerWorker::sample_summary_rate(Instant now) {
   if (now - rate_sample_time_ < kRateSampleInterval) return;
+  if (const std::unique_lock lock(delay_mutex_, std::try_to_lock); lock) {
+    published_mirror_delays_ = mirror_delays_;
+    published_summary_delays_ = transport_.get_delays();
+  }
   const uint64_t total_count = counters_[Counter::kSummariesCreated];
   const auto count = static_cast<int64_t>(total_count - std::exchange(sampled_summary_count_, total_count));
   is_busy_ = count >= (now - std::exchange(rate_sample_time_, now)) / 1ms * kBusySummariesPerMillisecond;
@@ -130,23 +150,11 @@ void TrackerWorker::apply_view(const BatchView& view) {
   if (view.now - previous_batch_time_ > kStallDurationMin) late_until_ = view.now + kStallRecoveryDuration;
   discard_outdated_output(previous_batch_time_, view.now, view);
   previous_batch_time_ = view.now;
-  if (silent_trackers_ != view.silent_trackers) follow_silent_trackers(view);
   if (cluster_generation_ == view.cluster_generation && usable_trackers_ == view.usable_trackers) return;
   cluster_generation_ = view.cluster_generation;
   usable_trackers_ = view.usable_trackers;
+  transport_.set_cluster(*view.cluster);
   router_.set_trackers(*view.cluster, usable_trackers_, view.now);
-}
-
-void TrackerWorker::follow_silent_trackers(const BatchView& view) {
-  for (const NodeConfig& node : view.cluster->nodes) {
-    if (silent_trackers_[node.id] == view.silent_trackers[node.id]) continue;
-    if (view.silent_trackers[node.id]) {
-      silence_starts_.at(node.id) = view.now - kSilenceDetectionDelayMax;
-    } else if (!is_busy_ && !shedder_.is_active()) {  // In a flood, resending could prolong the owner's overload.
-      router_.start_resending(node, silence_starts_.at(node.id), view.now);
-    }
-  }
-  silent_trackers_ = view.silent_trackers;
 }
 
 void TrackerWorker::discard_outdated_output(Instant stall_start, Instant now, const BatchView& view) {
@@ -221,7 +229,7 @@ void TrackerWorker::queue_expected_replies(std::span<const SessionKey> requests,
 void TrackerWorker::process_summaries(std::span<const Datagram> datagrams, const BatchView& view) {
   const Tick tick = table_.get_clock().tick;
   // Until the node first serves, it owns no flow, and its tick is too old to reveal a replay.
-  if (view.health != Health::kDown && !std::exchange(has_served_, true)) cipher_.set_start_tick(tick);
+  if (view.health != Health::kDown && !std::exchange(has_served_, true)) transport_.set_start_tick(tick);
   if (view.rules == nullptr || !has_served_) {
     counters_[Counter::kSummaryDatagramsWithoutRules] += datagrams.size();
     if (view.rules == nullptr) return;
@@ -229,7 +237,7 @@ void TrackerWorker::process_summaries(std::span<const Datagram> datagrams, const
   }
   for (const Datagram& datagram : datagrams) {
     const size_t old_count = owned_summaries_.size();
-    const auto result = cipher_.open_datagram(datagram.payload, tick, owned_summaries_);
+    const auto result = transport_.open_datagram(datagram.payload, tick, view.now, owned_summaries_);
     counters_[Counter::kSummaryDatagramsRejected] += result == SummaryCipher::OpenResult::kRejected ? 1 : 0;
     counters_[Counter::kSummaryDatagramsReplayed] += result == SummaryCipher::OpenResult::kReplayed ? 1 : 0;
     counters_[Counter::kSummariesReceived] += owned_summaries_.size() - old_count;
@@ -277,9 +285,17 @@ void TrackerWorker::flush_summaries(Instant now, bool are_resent) {
   const bool is_late = are_resent || now < late_until_ || now - previous_batch_time_ > kStallDurationMin;
   const Tick tick = table_.get_clock().tick;
   for (SummaryRouter::Outbox& outbox : router_.get_outboxes()) {
-    summary_port_->send(cipher_.seal_outbox(outbox, is_late, tick), outbox.destination);
+    transport_.send_outbox(outbox, is_late, tick, previous_batch_time_);
   }
   flush_deadline_.reset();
+}
+
+void TrackerWorker::run_transport_timers(const BatchView& view) {
+  if (view.now < transport_.get_deadline()) return;
+  // A summary that is as old as the shortest timeout could revive a session that has since expired.
+  const Duration timeout = view.rules != nullptr ? get_shortest_timeout(view) - kStallDurationMin : 0ns;
+  const Instant now = std::max(view.now, read_clock());
+  transport_.run_timers(table_.get_clock().tick, view.now, now - std::min(timeout, tracker::SummaryLog::kRetention));
 }
 
 void TrackerWorker::submit_confirmations(WorkerHandle& handle) {

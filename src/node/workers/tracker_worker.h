@@ -4,6 +4,7 @@
 #include <atomic>
 #include <boost/lockfree/spsc_queue.hpp>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "io/datagram/datagram_port.h"
@@ -14,9 +15,9 @@
 #include "tracker/confirmer.h"
 #include "tracker/mirror_intake.h"
 #include "tracker/request_limiter.h"
-#include "tracker/summary_cipher.h"
 #include "tracker/summary_router.h"
 #include "tracker/summary_shedder.h"
+#include "tracker/summary_transport.h"
 
 namespace seawall {
 
@@ -51,14 +52,14 @@ class TrackerWorker {
   uint64_t get_counter(tracker::Counter counter) const;
   uint64_t get_received_count() const { return received_count_.load(std::memory_order_relaxed); }
   uint64_t read_summary_drop_count() const { return summary_port_->read_drop_count(); }
+  void add_stage_delays(replication::StageDelays& delays) const;
   /// Returns whether the worker has shed a summary in the second before `now`.
   bool is_under_pressure(Instant now) const { return now < pressure_end_.load(std::memory_order_relaxed); }
 
  private:
+  void record_mirror_delay(const Datagram& oldest);
   void sample_summary_rate(Instant now);
   void apply_view(const BatchView& view);
-  /// Resends to each tracker whose silence has ended the summaries that it may have missed.
-  void follow_silent_trackers(const BatchView& view);
   /// Discards the unsent summaries and confirmations of the flows whose idle timeout has passed since `stall_start`.
   /// Other trackers may have established those flows, and their sessions may have expired.
   void discard_outdated_output(Instant stall_start, Instant now, const BatchView& view);
@@ -72,6 +73,7 @@ class TrackerWorker {
   void confirm_flows(const BatchView& view, bool is_late, size_t count_max = SIZE_MAX);
   void resend_summaries(const BatchView& view);
   void flush_summaries(Instant now, bool are_resent = false);
+  void run_transport_timers(const BatchView& view);
   void submit_confirmations(WorkerHandle& handle);
   void publish_counters();
 
@@ -84,7 +86,7 @@ class TrackerWorker {
   tracker::Counters counters_;
   tracker::MirrorIntake intake_;
   tracker::SummaryRouter router_;
-  tracker::SummaryCipher cipher_;
+  tracker::SummaryTransport transport_;
   tracker::Confirmer confirmer_;
   tracker::SummaryShedder shedder_;
   tracker::RequestLimiter request_limiter_;
@@ -95,8 +97,6 @@ class TrackerWorker {
 
   std::optional<uint64_t> cluster_generation_;
   std::bitset<kNodeCountMax> usable_trackers_;
-  std::bitset<kNodeCountMax> silent_trackers_;
-  std::array<Instant, kNodeCountMax> silence_starts_{};  ///< By node id.
   Instant previous_batch_time_;
   Instant late_until_;  ///< Before this, input may have waited in a socket during a stall.
   /// The port has not been empty since a stall of at least the shortest idle timeout. Until it is, or until
@@ -115,6 +115,11 @@ class TrackerWorker {
   std::vector<tracker::Confirmation> confirmations_;
   /// Strong sessions, then weak ones, that the replication thread has not yet accepted.
   std::array<std::vector<ConfirmedSession>, 2> backlogs_;
+
+  DelayHistogram mirror_delays_;
+  mutable std::mutex delay_mutex_;  ///< Guards the next two members. The worker never waits for it.
+  DelayHistogram published_mirror_delays_;
+  DelayHistogram published_summary_delays_;
 
   // Statistics with one writer, which order nothing: every access is relaxed.
   std::array<std::atomic<uint64_t>, tracker::kCounterCount> published_counters_{};

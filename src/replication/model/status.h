@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "replication/model/roster.h"
 #include "replication/model/routing.h"
+#include "replication/model/stage_delays.h"
 #include "replication/model/version.h"
 #include "session/table.h"
 
@@ -122,6 +123,7 @@ struct Counters {
   uint64_t divergences = 0;
   uint64_t digest_mismatches = 0;
   uint64_t messages_rejected = 0;
+  StageDelays delays;
 };
 
 /// Another node as this one last heard it. Voters hear every node; other nodes hear the voters.

@@ -74,7 +74,9 @@ void InsertQueue::submit_inserts() {
   detect_clock_stop();
   detect_expiry();
   if (get_entry_count() == 0) return;
-  while (submitter_.take_completed()) {
+  while (const std::optional<Submission> completed = submitter_.take_completed()) {
+    if (completed->kind == SubmitKind::kAdopted) continue;
+    counters_.delays.submission.record_delay(clock_.get_now() - completed->origin_time);
   }
   drop_outdated();
   const Duration send_interval = std::max(kBatchIntervalMin, peers_.get_batch_interval() / 2);

@@ -86,13 +86,27 @@ void Sequencer::handle_submit(NodeId source, const Submit& submit) {
   }
   queue.entry_count += entry_count;
   queue.submits.push_back({source, submit.nonce, submit.kind, entry_count,
-                           Bytes(submit.entries.begin(), submit.entries.end()), !continuous_members_.test(source)});
+                           Bytes(submit.entries.begin(), submit.entries.end()), !continuous_members_.test(source),
+                           clock_.get_now()});
 }
 
 void Sequencer::commit(const Version& version) {
   if (version.view != view_.get_fence() || !store_.has_stored(version)) return;
   store_.commit_through(version.index, local_.get_dirty_bit_policy());
-  while (append_times_.size() > store_.get_log().get_tail().size()) append_times_.pop_front();
+  for (; append_times_.size() > store_.get_log().get_tail().size(); append_times_.pop_front()) {
+    counters_.delays.commit.record_delay(clock_.get_now() - append_times_.front());
+    if (!stream_sample_) stream_sample_ = {store_.get_applied(), clock_.get_now()};
+  }
+}
+
+void Sequencer::finish_stream_sample() {
+  const auto is_awaited = [this](NodeId filter) {
+    const Summary& summary = peers_.get_peer(filter).summary;
+    return peers_.is_reachable(filter) && summary.health == Health::kReady && summary.applied < stream_sample_->version;
+  };
+  if (!stream_sample_ || std::ranges::any_of(peers_.get_filters(), is_awaited)) return;
+  counters_.delays.stream.record_delay(clock_.get_now() - stream_sample_->commit_time);
+  stream_sample_.reset();
 }
 
 /// One run takes half a chunk from each queue at most, so that neither starves and polls are answered in between.
@@ -101,6 +115,7 @@ size_t Sequencer::get_run_entry_count() const { return options_.chunk_bytes / kI
 void Sequencer::sequence_submissions(const SessionLimits* limits) {
   gate_.update_gate();
   window_.update_window();
+  finish_stream_sample();
   const auto is_idle = [this] {
     return refreshes_.submits.empty() && inserts_.submits.empty() && adoptions_.submits.empty();
   };
@@ -116,6 +131,9 @@ void Sequencer::sequence_submissions(const SessionLimits* limits) {
   if (!gate_.is_open() || limits == nullptr) {
     refuse_submissions(inserts_);
     refuse_submissions(adoptions_);
+  } else if (refusal_period_) {
+    counters_.delays.insert_gate.record_delay(refusal_period_->second - refusal_period_->first);
+    refusal_period_.reset();
   }
   const auto can_insert = [this] { return fits_window(inserts_) || fits_window(adoptions_); };
   const auto can_refresh = [this] { return fits_window(refreshes_) && refresh_pace_.get_level() > 0; };
@@ -129,6 +147,8 @@ void Sequencer::sequence_submissions(const SessionLimits* limits) {
 }
 
 void Sequencer::refuse_submissions(Queue& queue) {
+  if (queue.submits.empty()) return;
+  refusal_period_ = {refusal_period_ ? refusal_period_->first : clock_.get_now(), clock_.get_now()};
   counters_.refused_paused += queue.entry_count;
   for (const QueuedSubmit& submit : queue.submits) outbox_.send(submit.source, SubmitResult{.nonce = submit.nonce});
   queue = {};
@@ -154,6 +174,7 @@ size_t Sequencer::sequence_first(Queue& queue, const SessionLimits* limits) {
   submit.entry_count -= entry_count;
   queue.entry_count -= entry_count;
   if (submit.entry_count > 0) return entry_count;
+  if (&queue == &inserts_) counters_.delays.primary_queue.record_delay(clock_.get_now() - submit.arrival_time);
   // A key may have been dropped as the duplicate of an uncommitted one.
   if (pending_entries_.empty()) {
     outbox_.send(submit.source, SubmitResult{submit.nonce, store_.get_stored()});

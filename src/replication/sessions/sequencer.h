@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "replication/core/core.h"
@@ -44,7 +45,12 @@ class Sequencer {
     size_t entry_count = 0;
     Bytes entries;
     bool may_have_stale_classes = false;
+    Instant arrival_time;
     size_t sequenced_bytes = 0;  ///< `entry_count` counts the entries after these.
+  };
+  struct StreamSample {
+    Version version;
+    Instant commit_time;
   };
   struct Queue {
     std::deque<QueuedSubmit> submits;
@@ -54,6 +60,7 @@ class Sequencer {
   [[nodiscard]] size_t get_run_entry_count() const;
   [[nodiscard]] bool is_outdated_reporter(NodeId source) const;
   void update_continuous_members(const Record& record);
+  void finish_stream_sample();
   void refuse_submissions(Queue& queue);
   [[nodiscard]] bool fits_window(const Queue& queue) const;
   /// Takes what fits the window from the first submission, and returns the number of those entries.
@@ -82,6 +89,9 @@ class Sequencer {
   TokenBucket refresh_pace_;
   /// When each uncommitted batch of this view was appended.
   std::deque<Instant> append_times_;
+  std::optional<StreamSample> stream_sample_;  ///< A batch that some ready filter has yet to report.
+  /// The first and the last refusal since inserts were last accepted.
+  std::optional<std::pair<Instant, Instant>> refusal_period_;
   std::vector<SessionEntry> submitted_;
   std::vector<SessionEntry> accepted_;
   Bytes pending_entries_;

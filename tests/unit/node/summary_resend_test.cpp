@@ -89,7 +89,7 @@ class SummaryResendTest : public testing::Test, public WorkerHandle {
 
 TEST_F(SummaryResendTest, NewSummaryIsNotLateDuringAResend) {
   on_batch = [&](size_t index) {
-    view.silent_trackers[1] = index >= 3100 && index < 3120;
+    view.usable_trackers = index <= 3100 ? 0b01 : 0b10;
     if (index >= 3000 && index < 3200) mirror_packet(static_cast<uint16_t>(40000 + index));
   };
   worker.run_until_stopped(*this);
@@ -104,9 +104,9 @@ TEST_F(SummaryResendTest, NewSummaryIsNotLateDuringAResend) {
     total_count += summaries.size();
     if (result == tracker::SummaryCipher::OpenResult::kTimely) timely_count += summaries.size();
   }
-  EXPECT_EQ(total_count, 200 + worker.get_counter(tracker::Counter::kSummariesResent));
-  EXPECT_GT(total_count, 200);
-  EXPECT_EQ(timely_count, 200);
+  EXPECT_EQ(worker.get_counter(tracker::Counter::kSummariesResent), total_count - timely_count);
+  EXPECT_EQ(total_count, 200);
+  EXPECT_EQ(timely_count, 100);
 }
 
 TEST_F(SummaryResendTest, LateDatagramAffectsOnlyItsOwnSummaries) {
@@ -120,7 +120,8 @@ TEST_F(SummaryResendTest, LateDatagramAffectsOnlyItsOwnSummaries) {
     const tracker::FlowSummary summary{.key = make_key(remote_port), .is_outbound = is_outbound};
     std::vector<tracker::FlowSummary> owned;
     router.route_summaries({&summary, 1}, view.now, owned);
-    const ByteView datagram = cipher.seal_outbox(router.get_outboxes()[0], is_late, table.get_clock().tick)[0];
+    const ByteView datagram =
+        cipher.seal_blocks(router.get_outboxes()[0].take_blocks(), owner, is_late, table.get_clock().tick)[0];
     network[owner].emplace_back(datagram.begin(), datagram.end());
   };
   on_batch = [&](size_t index) {
@@ -136,8 +137,8 @@ TEST_F(SummaryResendTest, LateDatagramAffectsOnlyItsOwnSummaries) {
 }
 
 /// Logs 120,000 summaries per second. Returns how often the one of slot 1 is replayed, whose owner fails 1 s after it.
-/// The owner of `silent_slots` then ends a silence at every multiple of `silence_period`, unless that is zero.
-size_t count_replays(Duration silence_period, const tracker::OwnerSlotSet& silent_slots = 0b01) {
+/// Slot 0 then changes its owner at every multiple of `change_period`, unless that is zero.
+size_t count_replays(Duration change_period) {
   tracker::SummaryLog log(size_t{24} << 20U);
   tracker::FlowSummary summary;
   summary.key = {tracker::kRemote, tracker::kServer, 1, 2, Transport::kTcp};
@@ -151,8 +152,8 @@ size_t count_replays(Duration silence_period, const tracker::OwnerSlotSet& silen
     const Instant now{time};
     log.append_summaries(flood, flood_slots.data(), now);
     if (time == 1s) log.start_replay(0b10, now);
-    if (silence_period != 0ms && time > 1s && time % silence_period == 0ms) {
-      log.start_replay(silent_slots, now, now - 240ms);
+    if (change_period != 0ms && time > 1s && time % change_period == 0ms) {
+      log.start_replay(0b01, now);
     }
     std::vector<tracker::FlowSummary> summaries;
     if (log.is_replaying()) log.continue_replay(now, 30s, summaries);
@@ -161,15 +162,14 @@ size_t count_replays(Duration silence_period, const tracker::OwnerSlotSet& silen
   return replay_count;
 }
 
-TEST_F(SummaryResendTest, SilencesDoNotStarveTheReplayForAFailedOwner) {
+TEST_F(SummaryResendTest, FurtherChangesDoNotStarveTheReplayForAFailedOwner) {
   EXPECT_EQ(count_replays(0ms), 1);
-  for (const Duration silence_period : {20ms, 100ms, 240ms}) {
-    EXPECT_EQ(count_replays(silence_period), 1);
-    EXPECT_GE(count_replays(silence_period, 0b11), 1);
+  for (const Duration change_period : {20ms, 100ms, 240ms}) {
+    EXPECT_EQ(count_replays(change_period), 1);
   }
 }
 
-TEST_F(SummaryResendTest, SilentNewOwnerGetsTheReplayedSummariesAgain) {
+TEST_F(SummaryResendTest, SecondNewOwnerGetsTheReplayedSummariesAgain) {
   tracker::SummaryLog log(size_t{1} << 20U);
   const uint16_t slot = 0;
   for (uint16_t index = 0; index < 10; ++index) {
@@ -180,7 +180,7 @@ TEST_F(SummaryResendTest, SilentNewOwnerGetsTheReplayedSummariesAgain) {
   log.start_replay(0b1, Instant{2s});
   log.continue_replay(Instant{2200ms}, 30s, summaries);
   ASSERT_EQ(std::exchange(summaries, {}).size(), 3);
-  log.start_replay(0b1, Instant{2200ms}, Instant{2s});
+  log.start_replay(0b1, Instant{2200ms});
   while (log.is_replaying()) log.continue_replay(Instant{2200ms}, 30s, summaries);
   for (uint16_t index = 0; index < 10; ++index) {
     EXPECT_GE(std::ranges::count(summaries, make_key(index), &tracker::FlowSummary::key), 1) << index;

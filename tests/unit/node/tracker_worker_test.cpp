@@ -168,24 +168,24 @@ TEST_F(TrackerWorkerTest, ConfirmsTheHandshakesThatItSentToAFailedOwnerWithoutFu
 }
 
 TEST_F(TrackerWorkerTest, SummaryThatAShortCutLosesIsResent) {
-  const auto run_for = [&](Duration duration) { run_until(0, duration, [] { return false; }); };
+  const auto run_both = [&](Duration duration) {
+    for (size_t turn = 0; turn < static_cast<size_t>(duration / 10ms); ++turn) {
+      run_until(turn % 2, 10ms, [] { return false; });
+    }
+  };
   view.usable_trackers = 0b10;
-  run_for(2 * tracker::SummaryRouter::kHandoverDuration);
+  run_both(2 * tracker::SummaryRouter::kHandoverDuration);
   mirror_handshakes(10);
-  run_for(1s);
+  run_both(1s);
+  ASSERT_EQ(submitted.size(), 10);
   mirror_handshakes(1, 10);
-  run_for(70ms);
-  for (const unsigned silent_trackers : {0b110, 0b010}) {
-    view.silent_trackers = silent_trackers;
-    run_for(50ms);
-  }
-  EXPECT_EQ(workers[0]->get_counter(Counter::kSummariesResent), 0);
+  run_until(0, 170ms, [] { return false; });
   get_summaries_of_worker_1().clear();
-  view.silent_trackers = 0;
-  run_for(3s);
-  EXPECT_EQ(workers[0]->get_counter(Counter::kSummariesResent), 2);
-  run_until(1, 50ms, [] { return false; });
-  EXPECT_EQ(submitted.size(), 1);
+  EXPECT_EQ(workers[0]->get_counter(Counter::kSummaryDatagramsRetransmitted), 0);
+  run_both(100ms);
+  EXPECT_EQ(submitted.size(), 11);
+  run_both(3s);
+  EXPECT_EQ(workers[0]->get_counter(Counter::kSummaryDatagramsRetransmitted), 1);
 }
 
 /// A run of a worker begins at the real time, so every advance of `view.now` counts as its stall.

@@ -15,7 +15,7 @@ class SummaryCipherTest : public testing::Test {
  protected:
   Bytes seal_summary(bool is_late = false, Tick tick = kTick) {
     outbox.size = encode_summary(kSummaries[0], outbox.buffer.data());
-    const ByteView datagram = sender.seal_outbox(outbox, is_late, tick)[0];
+    const ByteView datagram = sender.seal_blocks(outbox.take_blocks(), outbox.destination, is_late, tick)[0];
     return {datagram.begin(), datagram.end()};
   }
   SummaryCipher::OpenResult open_datagram(ByteView datagram, Tick tick = kTick) {

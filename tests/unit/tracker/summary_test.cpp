@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <random>
@@ -77,7 +76,7 @@ class SummaryRouterTest : public testing::Test {
     SummaryCipher sender({}, {});
     for (SummaryRouter::Outbox& outbox : router.get_outboxes()) {
       SummaryCipher receiver({}, outbox.destination);
-      for (const ByteView datagram : sender.seal_outbox(outbox, false, {})) {
+      for (const ByteView datagram : sender.seal_blocks(outbox.take_blocks(), outbox.destination, false, {})) {
         std::vector<FlowSummary> opened;
         receiver.open_datagram(datagram, {}, opened);
         std::ranges::copy(opened, std::back_inserter(deliveries[outbox.destination]));
@@ -108,13 +107,17 @@ TEST_F(SummaryRouterTest, ResendsExactlyTheSummariesOfAFailedOwner) {
   EXPECT_EQ(merge_deliveries(deliver_resent_summaries(router, Instant{5s})), lost);
 }
 
-// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
-TEST_F(SummaryRouterTest, SummariesSurviveTheTrackerThatReceivedTheirPackets) {
-  SummaryRouter router = make_router(2, 0b111);
-  Deliveries deliveries = deliver_summaries(router, 2, Instant{3s});
-  deliveries.erase(cluster.nodes[2].summary_address);
-  const size_t surviving_count = merge_deliveries(deliveries).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(surviving_count, summaries.size()), "surviving_count");
+TEST_F(SummaryRouterTest, OnlyASecondMirrorCopyReplacesWhatAFailedTrackerKeptForItself) {
+  SummaryRouter failed = make_router(2, 0b111);
+  const auto kept = deliver_summaries(failed, 2, Instant{3s}).at(cluster.nodes[2].summary_address);
+  EXPECT_NEAR(static_cast<double>(kept.size()), 1000, 150);
+
+  SummaryRouter survivor = make_router(0, 0b111);
+  Deliveries deliveries = deliver_summaries(survivor, 0, Instant{3s});
+  EXPECT_EQ(deliveries.at(cluster.nodes[2].summary_address), kept);
+  survivor.set_trackers(cluster, 0b011, Instant{4s});
+  deliveries.at(cluster.nodes[2].summary_address) = merge_deliveries(deliver_resent_summaries(survivor, Instant{4s}));
+  EXPECT_EQ(merge_deliveries(deliveries), summaries);
 }
 
 TEST_F(SummaryRouterTest, ResendsWhatItKeptWhileItKnewNoOtherTracker) {
