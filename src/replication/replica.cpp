@@ -89,6 +89,11 @@ void Replica::set_table_writable(bool is_writable) { parts_->snapshot_loader.set
 
 void Replica::set_worker_backlog(bool has_backlog) { parts_->core.local.has_worker_backlog = has_backlog; }
 
+void Replica::set_backlog_age(Duration age, Instant now) {
+  parts_->advance_to(now);
+  parts_->health.handle_backlog_age(age);
+}
+
 void Replica::set_worker_stalled(bool is_stalled) { parts_->health.set_worker_stalled(is_stalled); }
 
 void Replica::on_routing_changed(const Routing& routing, Instant now) {

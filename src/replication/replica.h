@@ -53,6 +53,8 @@ class Replica {
   void set_table_writable(bool is_writable);
   /// Tells whether packets are queueing for a worker. Snapshots are then served slowly, to leave it the CPU time.
   void set_worker_backlog(bool has_backlog);
+  /// Reports the highest DatagramPort::get_backlog_age since the previous call. A filter that is too slow withdraws.
+  void set_backlog_age(Duration age, Instant now);
   /// Tells whether a packet worker has stopped running. Peers then see the node as down, as routers do.
   void set_worker_stalled(bool is_stalled);
   /// Tells the state of the node's BFD sessions. Repeating a value is harmless.

@@ -66,6 +66,10 @@ FragmentNotice decode_fragment_notice(ByteReader& reader) {
   return {{key, {offset, size, (flags & kLastFragmentFlag) != 0}}, (flags & kReleaseFlag) != 0};
 }
 
+void encode_body(const ReplacementQuery& query, ByteWriter& writer) { writer.write(query.router_count); }
+
+void encode_body(const ReplacementOffer& /*offer*/, ByteWriter& /*writer*/) {}
+
 Hint decode_hint(ByteReader& reader) {
   const unsigned flags = reader.read<uint8_t>();
   const auto kind = static_cast<HintKind>(flags & kKindMask);
@@ -115,6 +119,10 @@ Message decode_body(uint8_t type, ByteReader& reader) {
       while (reader.get_remaining_size() > 0) report.notices.push_back(decode_fragment_notice(reader));
       return report;
     }
+    case 6:
+      return ReplacementQuery{reader.read<uint32_t>()};
+    case 7:
+      return ReplacementOffer{};
     default:
       throw DecodeError("the soft-state message type {} is unknown", type);
   }

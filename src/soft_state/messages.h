@@ -100,9 +100,21 @@ struct FragmentReport {
   bool operator==(const FragmentReport&) const = default;
 };
 
+/// From a filter whose replication thread hangs, and which has BFD sessions with `router_count` routers.
+struct ReplacementQuery {
+  uint32_t router_count = 0;
+
+  bool operator==(const ReplacementQuery&) const = default;
+};
+
+/// Answers a ReplacementQuery: the sender serves at least as many routers, and its replication thread runs.
+struct ReplacementOffer {
+  bool operator==(const ReplacementOffer&) const = default;
+};
+
 /// The index of an alternative is its type on the wire.
-using Message =
-    std::variant<HintList, RouteChange, RouteChangeReply, LimitUsageReport, FlowUsageReport, FragmentReport>;
+using Message = std::variant<HintList, RouteChange, RouteChangeReply, LimitUsageReport, FlowUsageReport, FragmentReport,
+                             ReplacementQuery, ReplacementOffer>;
 
 Bytes encode_message(const Message& message);
 /// Throws DecodeError on malformed input or an unknown type.

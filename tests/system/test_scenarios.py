@@ -15,7 +15,6 @@ import pytest
 from local_cluster import BUILD_DIRECTORY, SEAWALL_LAB, LocalCluster, wait_until
 from scenario_runner import (
     SCENARIO_DIRECTORY,
-    WithdrawalError,
     finish_lab,
     get_sanitizer_scale,
     read_scenario,
@@ -125,18 +124,23 @@ def test_smoke(tmp_path: Path) -> None:
     assert not list(tmp_path.glob("seawall-lab-*"))
 
 
-PRIMARY_FAILURE = pytest.param(
-    "primary-failure",
-    marks=pytest.mark.xfail(raises=WithdrawalError, strict=False, reason="a filter leaves `ready` at a machine stall"),
-)
-
-
 @pytest.mark.long
-@pytest.mark.parametrize("name", ["single-survivor", "table-pressure", "table-full", "rule-races", PRIMARY_FAILURE])
+@pytest.mark.parametrize("name", ["single-survivor", "table-pressure", "table-full", "rule-races", "primary-failure"])
 def test_fault_scenario(tmp_path: Path, name: str) -> None:
     report = run_lab(tmp_path, read_scenario(name), "--scale", 0.1)
     if name == "primary-failure":
         assert report["repaired_sample_count"] <= 13  # The file's 1% of the samples, which are 1,350 at this scale.
+
+
+@pytest.mark.long
+def test_slow_filter_withdraws_before_it_loses_packets(tmp_path: Path) -> None:
+    run_lab(tmp_path, read_scenario("partial-failures/slow-filter"))
+
+
+@pytest.mark.long
+@pytest.mark.skipif(os.geteuid() != 0, reason="nftables needs root")
+def test_routes_return_with_the_router_link(tmp_path: Path) -> None:
+    run_lab(tmp_path, read_scenario("partial-failures/router-link"))
 
 
 @pytest.mark.long
@@ -147,7 +151,6 @@ def test_warm_restarts(tmp_path: Path) -> None:
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=WithdrawalError, strict=False, reason="a filter rarely leaves `ready` without a fault")
 def test_clock_drift(tmp_path: Path) -> None:
     run_lab(tmp_path, read_scenario("clock-drift"), "--scale", 0.2)
 

@@ -15,7 +15,7 @@ using Backlog = std::optional<Duration>;
 class ReceiveQueue {
  public:
   /// A queue that is over half full reports at least this age: a small one overflows before its packets are old.
-  static constexpr Duration kHalfFullAge = std::chrono::milliseconds(50);
+  static constexpr Duration kHalfFullAge = std::chrono::milliseconds(100);
 
   ReceiveQueue() = default;
   ReceiveQueue(const ReceiveQueue&) = delete;

@@ -22,9 +22,11 @@ using boost::system::error_code;
 constexpr size_t kQueuedBytesMax = size_t{64} << 20;
 constexpr size_t kWriteSize = size_t{256} << 10;
 
-void encrypt_messages(const std::vector<replication::SharedBytes>& messages, PeerSession& session) {
+void encrypt_messages(const std::vector<replication::SharedBytes>& messages, replication::Channel channel,
+                      PeerSession& session) {
   for (const replication::SharedBytes& message : messages) {
-    if (session.has_wire_version_3()) {
+    // Soft state has an encoding of its own, whose unknown types are ignored.
+    if (session.has_wire_version_3() || channel == replication::Channel::kSoftState) {
       session.write_message(*message);
     } else if (const replication::SharedBytes downgraded = replication::downgrade_message(message)) {
       session.write_message(*downgraded);
@@ -75,7 +77,7 @@ bool PeerSender::try_write_queue() {
   const std::scoped_lock lock(mutex_);
   if (queue_.empty()) return true;
   if (!is_idle_ || connection_->get_session().is_receiver_proof_overdue() || must_reconnect()) return false;
-  encrypt_messages(take_messages(), connection_->get_session());
+  encrypt_messages(take_messages(), channel_, connection_->get_session());
   // The executor's thread repeats a failed write, and handles the error.
   is_idle_ = connection_->try_send_output();
   if (is_idle_) finish_write();
@@ -156,7 +158,7 @@ asio::awaitable<void> PeerSender::write_messages(PeerConnection& connection) {
       co_await message_signal_.async_wait(asio::redirect_error(asio::use_awaitable, error));
       continue;
     }
-    encrypt_messages(messages, connection.get_session());
+    encrypt_messages(messages, channel_, connection.get_session());
     co_await connection.send_output();
     finish_write();
   }

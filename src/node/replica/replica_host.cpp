@@ -270,6 +270,8 @@ void ReplicaHost::poll_workers() {
   replica_->set_last_packet_time(workers_.get_last_packet_instant());
   replica_->set_last_unspread_copy_time(workers_.get_last_unspread_copy_instant());
   replica_->set_worker_backlog(workers_.has_backlog(read_clock()));
+  replica_->set_backlog_age(workers_.take_backlog_age(), read_clock());
+  workers_.record_replication_heartbeat(read_clock());
   rules_.complete_activation(*replica_, workers_.release_states());
   if (SharedBytes edit = state_.get_node().is_voter ? rules_.take_expiry_edit() : nullptr) {
     replica_->edit_rules(++last_request_, std::move(edit), read_clock());

@@ -17,6 +17,9 @@ constexpr std::chrono::microseconds kIterationIntervalMin{500};
 /// worker. See journal/fixed-cost.md.
 constexpr std::chrono::microseconds kIntervalPerFilter{125};
 constexpr std::chrono::microseconds kBusyIntervalPerFilter{500};
+constexpr std::chrono::milliseconds kSearchInterval{20};
+/// A filter offers to replace another only while it is this far from a stall of its own.
+constexpr std::chrono::milliseconds kStallMargin{80};
 
 }  // namespace
 
@@ -41,6 +44,7 @@ void SoftStateChannel::run_loop(const std::stop_token& stop_token) {
     const std::shared_ptr<const WorkerState> state = workers_.get_state();
     update_context(*state);
     deliver_messages();
+    search_replacement();
     const Duration timeout = handler_.send_pending(context_);
     network_.flush_messages(kChannel);
     if (handler_.is_loading() != workers_.is_loading_hints()) {
@@ -63,9 +67,11 @@ void SoftStateChannel::update_context(const WorkerState& state) {
   context_.other_filters = context_.other_trackers = {};
   for (const NodeConfig& node : state.cluster->nodes) {
     (node.role == Role::kFilter ? context_.other_filters : context_.other_trackers).set(node.id, node.id != local_id_);
+    if (node.id == local_id_) is_filter_ = node.role == Role::kFilter;
   }
   context_.filters_in_use = state.lease.filters_in_use;
   context_.usable_tracker_count = std::max<uint32_t>(state.lease.usable_trackers.count(), 1);
+  router_count_ = state.lease.router_count;
   context_.is_serving = state.lease.is_serving;
   context_.has_busy_worker = workers_.has_busy_worker();
 }
@@ -79,12 +85,36 @@ void SoftStateChannel::deliver_messages() {
     if (!context_.other_filters[event.source] && !context_.other_trackers[event.source]) continue;
     received_bytes_.add(event.message.size());
     try {
-      handler_.handle_message(event.source, soft_state::decode_message(event.message), context_);
+      dispatch_message(event.source, soft_state::decode_message(event.message));
     } catch (const DecodeError& error) {
       dropped_count_.add(1);
       spdlog::debug("ignored a soft-state message of node id {}: {}", event.source, error.what());
     }
   }
+}
+
+void SoftStateChannel::dispatch_message(NodeId source, const soft_state::Message& message) {
+  if (const auto* query = std::get_if<soft_state::ReplacementQuery>(&message)) {
+    if (workers_.is_replication_stalled(context_.now + kStallMargin) ||
+        workers_.get_health(context_.now) == Health::kDown || router_count_ < query->router_count) {
+      return;
+    }
+    context_.send_message(soft_state::NodeSet().set(source), soft_state::ReplacementOffer{});
+  } else if (!std::holds_alternative<soft_state::ReplacementOffer>(message)) {
+    handler_.handle_message(source, message, context_);
+  } else if (workers_.is_replication_stalled(context_.now)) {
+    workers_.withdraw_during_stall(context_.now);
+    on_health_change_();
+  }
+}
+
+void SoftStateChannel::search_replacement() {
+  if (!workers_.is_replication_stalled(context_.now) || workers_.get_health(context_.now) == Health::kDown ||
+      !is_filter_ || context_.now < search_time_ + kSearchInterval) {
+    return;
+  }
+  search_time_ = context_.now;
+  context_.send_message(context_.other_filters, soft_state::ReplacementQuery{router_count_});
 }
 
 void SoftStateChannel::send_message(NodeId target, const soft_state::EncodedMessage& message) {

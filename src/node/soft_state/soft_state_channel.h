@@ -27,6 +27,10 @@ class SoftStateChannel {
   void run_loop(const std::stop_token& stop_token);
   void update_context(const WorkerState& state);
   void deliver_messages();
+  void dispatch_message(NodeId source, const soft_state::Message& message);
+  /// A filter whose replication thread hangs cannot notice that it is behind, so it withdraws if another can replace
+  /// it. Its last lease cannot tell: the cause of the stall may have stopped every filter's thread.
+  void search_replacement();
   void send_message(NodeId target, const soft_state::EncodedMessage& message);
 
   NodeId local_id_;
@@ -35,6 +39,9 @@ class SoftStateChannel {
   SoftStateHandler& handler_;
   std::function<void()> on_health_change_;
   soft_state::Context context_;
+  bool is_filter_ = false;
+  uint32_t router_count_ = 0;
+  Instant search_time_;
   filter::Counter sent_bytes_;
   filter::Counter received_bytes_;
   filter::Counter dropped_count_;

@@ -11,6 +11,7 @@
 
 #include "io/clock.h"
 #include "io/thread/thread_priority.h"
+#include "replication/model/timing.h"
 
 namespace seawall {
 namespace {
@@ -77,7 +78,10 @@ class WorkerPool::Worker final : public WorkerHandle {
 
   /// Relaxed: it only feeds a timeout.
   void report_backlog_age(Duration age) override {
-    if (age >= kBacklogAgeMin) progress.backlog_end.store(view_.now + kBacklogDuration, std::memory_order_relaxed);
+    if (age < kBacklogAgeMin) return;
+    progress.backlog_end.store(view_.now + kBacklogDuration, std::memory_order_relaxed);
+    if (age > progress.backlog_age.load(std::memory_order_relaxed))
+      progress.backlog_age.store(age, std::memory_order_relaxed);
   }
 
   void report_unspread_copy() override { progress.last_unspread_copy.store(view_.now, std::memory_order_relaxed); }
@@ -97,7 +101,8 @@ class WorkerPool::Worker final : public WorkerHandle {
     std::atomic<Instant> last_packet{};
     std::atomic<Instant> last_unspread_copy = Instant::min();
     std::atomic<Instant> backlog_end = Instant::min();
-    std::atomic<bool> is_busy = false;  ///< Relaxed: it only selects an interval.
+    std::atomic<Duration> backlog_age{};  ///< The replication thread resets it.
+    std::atomic<bool> is_busy = false;    ///< Relaxed: it only selects an interval.
   };
 
   Progress progress;
@@ -193,6 +198,14 @@ Instant WorkerPool::get_passed_instant(Instant now) const {
   return now;
 }
 
+Duration WorkerPool::take_backlog_age() {
+  Duration age{};
+  for (const auto& worker : workers_) {
+    age = std::max(age, worker->progress.backlog_age.exchange({}, std::memory_order_relaxed));
+  }
+  return age;
+}
+
 void WorkerPool::take_sessions(std::vector<ConfirmedSession>& output) {
   for (const auto& worker : workers_) worker->sessions.pop(std::back_inserter(output));
 }
@@ -204,7 +217,8 @@ std::shared_ptr<const WorkerState> WorkerPool::get_state() const {
 
 Health WorkerPool::get_health(Instant now) const {
   if (is_withdrawn_ || has_output_failed_ || has_stalled_worker(now)) return Health::kDown;
-  const Health health = replication::Lease{.is_serving = is_serving_, .ready_until = ready_until_}.get_health(now);
+  const bool is_serving = is_serving_ && stall_withdrawal_time_.load() <= replication_heartbeat_.load();
+  const Health health = replication::Lease{.is_serving = is_serving, .ready_until = ready_until_}.get_health(now);
   if (health == Health::kReady && is_loading_hints_) return Health::kDegraded;
   return is_bypassed_ ? std::max(health, Health::kDegraded) : health;
 }
@@ -221,6 +235,10 @@ bool WorkerPool::has_stalled_worker(Instant now) const {
   return std::ranges::any_of(workers_, [now](const auto& worker) {
     return worker->progress.heartbeat.load(std::memory_order_relaxed) < now - kHeartbeatTimeout;
   });
+}
+
+bool WorkerPool::is_replication_stalled(Instant now) const {
+  return replication_heartbeat_.load() < now - replication::kCurrentLease;
 }
 
 bool WorkerPool::has_backlog(Instant now) const {

@@ -50,6 +50,9 @@ class WorkerPool {
   uint64_t release_states();
   /// Returns an instant such that every packet received before it has been processed.
   Instant get_passed_instant(Instant now) const;
+  /// Returns the highest backlog age that a worker has reported since the previous call.
+  Duration take_backlog_age();
+  void record_replication_heartbeat(Instant now) { replication_heartbeat_ = now; }
   /// Appends the sessions that the workers have submitted.
   void take_sessions(std::vector<ConfirmedSession>& output);
 
@@ -61,6 +64,10 @@ class WorkerPool {
   /// Takes no lock. Returns when the health falls below `health_min` unless the lease and the heartbeats are renewed.
   Instant get_health_deadline(Health health_min) const;
   bool has_stalled_worker(Instant now) const;
+  /// Returns whether the replication thread has not run for so long that the node may lack sessions without noticing.
+  bool is_replication_stalled(Instant now) const;
+  /// Takes the node down until the replication thread runs again, unless it is bypassed.
+  void withdraw_during_stall(Instant now) { stall_withdrawal_time_ = now; }
   /// Returns whether a worker's receive queue is filling.
   bool has_backlog(Instant now) const;
   /// Returns whether a worker has lately used over half of a core, or had a backlog.
@@ -90,6 +97,8 @@ class WorkerPool {
   std::atomic<const WorkerState*> current_state_;
   std::atomic<bool> is_serving_ = false;
   std::atomic<Instant> ready_until_ = Instant::min();
+  std::atomic<Instant> replication_heartbeat_ = Instant::max();
+  std::atomic<Instant> stall_withdrawal_time_ = Instant::min();
   std::atomic<bool> is_bypassed_ = false;
   std::atomic<bool> is_withdrawn_ = false;
   std::atomic<bool> is_loading_hints_ = false;

@@ -13,6 +13,7 @@ constexpr Duration kDonorSearchInterval = 4 * kPollInterval;
 static_assert(kDonorSearchInterval < kPeerTimeout);
 /// Trackers without a vote poll each other only to test the links that their flow summaries take.
 constexpr Duration kLinkTestInterval = 2 * kPollInterval;
+constexpr uint64_t kEarlyPollChangeCountMin = 1024;
 
 std::optional<std::vector<uint64_t>> omit_if_empty(const std::vector<uint64_t>& set_ids) {
   if (set_ids.empty()) return {};
@@ -23,6 +24,7 @@ std::optional<std::vector<uint64_t>> omit_if_empty(const std::vector<uint64_t>& 
 
 Poller::Poller(Core& core, StreamServer& stream_server, const Subscriber& subscriber)
     : table_(core.table),
+      counters_(core.counters),
       clock_(core.clock),
       store_(core.store),
       peers_(core.peers),
@@ -56,8 +58,14 @@ void Poller::send_polls() {
   is_poll_due_ |= outbox_.take_poll_request();
   // A new primary inserts nothing until it hears that enough nodes follow its view.
   is_poll_due_ |= std::exchange(applied_view_, store_.get_applied().view) != store_.get_applied().view;
+  // The primary's LogWindow grows with each poll of the filters, so they poll early while the rate of changes rises.
+  const uint64_t change_count = counters_.changes_applied - polled_change_count_;
+  is_poll_due_ |= peers_.is_filter(peers_.get_local_id()) &&
+                  change_count >= std::max(kEarlyPollChangeCountMin, interval_change_count_ * 5 / 4);
   if (!clock_.poll_timer(poll_time_, is_poll_due_ ? kBatchIntervalMin : kPollInterval)) return;
   is_poll_due_ = false;
+  polled_change_count_ = counters_.changes_applied;
+  interval_change_count_ = change_count;
   poll_time_ = clock_.get_now();
   first_poll_time_ = std::min(first_poll_time_, poll_time_);
   clock_.wake_at(poll_time_ + kPollInterval);
@@ -115,6 +123,7 @@ const SiteHealth& Poller::get_site_health() {
            .used_filters = peers_.find_used_filters(),
            .unrouted_filters = peers_.find_unrouted_filters(),
            .running_rule_version = site_.running_rule_version};
+  NodeSet backlogged_nodes;
   NodeSet serving_trackers;
   NodeSet& drained_filters = site_.drained_filters.emplace();
   for (const RosterEntry& node : peers_.get_roster().nodes) {
@@ -122,6 +131,7 @@ const SiteHealth& Poller::get_site_health() {
     if (!peers_.is_reachable(node.id)) continue;
     site_.running_rule_version = std::max(site_.running_rule_version.value_or(0), summary.running_rule_version);
     drained_filters.set(node.id, node.kind == NodeKind::kFilter && summary.has_planned_drain());
+    backlogged_nodes.set(node.id, summary.has_backlog.value_or(false));
     if (summary.health == Health::kDown) continue;
     const bool is_ready = summary.health == Health::kReady;
     if (node.kind == NodeKind::kFilter) {
@@ -133,12 +143,32 @@ const SiteHealth& Poller::get_site_health() {
       site_.usable_trackers.set(node.id, is_ready);
     }
   }
+  if (peers_.is_voter(peers_.get_local_id())) {
+    site_.routed_nodes = find_routed_nodes(/*selects_filters=*/true) | find_routed_nodes(/*selects_filters=*/false);
+    site_.backlogged_nodes = backlogged_nodes;
+  }
   if (site_.usable_trackers.none()) site_.usable_trackers = serving_trackers;
   NodeSet owners = site_.usable_trackers & ~find_partly_connected_trackers(site_.usable_trackers);
   // The primary would miss the summaries of a tracker that it does not hear and that is still in the mirror.
   if (view_.is_primary() && local_.is_partly_connected && owners.count() > 1) owners.reset(peers_.get_local_id());
   if (owners.any()) site_.usable_trackers = owners;
   return site_;
+}
+
+NodeSet Poller::find_routed_nodes(bool selects_filters) const {
+  RouterSet routers = 0;
+  NodeSet nodes;
+  for (const RosterEntry& node : peers_.get_roster().nodes) {
+    const Summary& summary = peers_.get_peer(node.id).summary;
+    if (peers_.is_filter(node.id) != selects_filters || !peers_.is_reachable(node.id) || !summary.routing) continue;
+    routers |= summary.routing->usable_routers;
+    nodes.set(node.id, summary.health == Health::kReady && summary.routing->ready_routers != 0);
+  }
+  for (const RosterEntry& node : peers_.get_roster().nodes) {
+    if (nodes.test(node.id) && (routers & ~peers_.get_peer(node.id).summary.routing->ready_routers) != 0)
+      nodes.reset(node.id);
+  }
+  return nodes;
 }
 
 NodeSet Poller::find_partly_connected_trackers(const NodeSet& trackers) {

@@ -26,10 +26,13 @@ class Poller {
   [[nodiscard]] bool must_search() const;
   [[nodiscard]] NodeSet select_searched_nodes() const;
   const SiteHealth& get_site_health();
+  /// Returns the part of SiteHealth::routed_nodes for one role.
+  [[nodiscard]] NodeSet find_routed_nodes(bool selects_filters) const;
   /// Returns those of `trackers` that have not heard another one for a while. They would miss its flow summaries.
   NodeSet find_partly_connected_trackers(const NodeSet& trackers);
 
   const SessionTable& table_;
+  const Counters& counters_;
   Clock& clock_;
   const Store& store_;
   PeerTable& peers_;
@@ -44,6 +47,8 @@ class Poller {
   Instant search_time_ = kNever;
   Instant link_test_time_ = kNever;
   View applied_view_;
+  uint64_t polled_change_count_ = 0;    ///< Counters::changes_applied at the last poll.
+  uint64_t interval_change_count_ = 0;  ///< Its increase between the last two polls.
   bool is_poll_due_ = false;
   bool was_eligible_ = false;
   SiteHealth site_;

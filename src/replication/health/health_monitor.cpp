@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 
 namespace seawall::replication {
 
@@ -23,7 +24,10 @@ std::string_view to_string(UnreadyStep step) {
                                      "waiting for the other filters",
                                      "the MTU toward the routers is below the voters'; raise it to 1600",
                                      "lost repeatedly while the table is nearly full; it joins after a probation of 5 "
-                                     "s, doubled for each further loss"};
+                                     "s, doubled for each further loss",
+                                     "could not keep up with its packets while the other filters could; it returns "
+                                     "after a backoff of 0.5 to 32 s",
+                                     "the routers lost it repeatedly; it returns after a backoff of up to 32 s"};
   return kTexts.at(static_cast<size_t>(step));
 }
 
@@ -38,6 +42,7 @@ HealthMonitor::HealthMonitor(Core& core, MirrorMonitor& mirror_monitor)
       freshness_(core),
       gate_(core),
       rejoin_backoff_(core),
+      withdrawal_backoff_(core),
       mirror_monitor_(mirror_monitor),
       last_proof_time_(core.clock.get_now()),
       stale_session_time_(core.clock.get_now()),
@@ -92,9 +97,12 @@ void HealthMonitor::update_health() {
   if (local_.summary.is_eligible && !was_ready && must_wait_for_other_filters()) {
     unready_step_ = UnreadyStep::kWaitingForFilters;
   }
+  update_withdrawal_backoff();
   const bool is_ready = unready_step_ == UnreadyStep::kNone;
   update_service(lease, is_ready);
   lease.filters_in_use = count_filters_in_use(is_ready);
+  lease.used_filters = is_ready ? site_.used_filters.value_or(~NodeSet()) : ~NodeSet();
+  lease.router_count = std::popcount(local_.routing.usable_routers);
   lease.ready_until = is_ready ? std::min(basis_ + kCurrentLease, rule_deadline) : kNever;
   lease.is_swapping_rules = is_ready && rule_deadline != Instant::max();
   if (!is_ready || !was_ready) ready_since_ = is_ready ? clock_.get_now() : Instant::max();
@@ -192,14 +200,29 @@ uint32_t HealthMonitor::count_filters_in_use(bool is_ready) const {
   return std::max<uint32_t>(std::ranges::count_if(peers_.get_filters(), may_be_in_use), 1);
 }
 
-void HealthMonitor::update_site(Lease& lease) {
-  // Nodes agree best if they all accept the version of the primary, or else of the same other voter.
-  const auto has_answered = [this](NodeId voter) { return peers_.is_answering(voter); };
-  std::optional<NodeId> source = view_.find_primary();
-  if (!source || !has_answered(*source)) {
-    const auto voter = std::ranges::find_if(peers_.get_voters(), has_answered);
-    source = voter == peers_.get_voters().end() ? std::nullopt : std::optional(*voter);
+void HealthMonitor::update_withdrawal_backoff() {
+  const std::optional<NodeId> source = find_site_source();
+  withdrawal_backoff_.update_backoff(source ? &peers_.get_peer(*source) : nullptr, local_.summary.is_eligible);
+  if (!withdrawal_backoff_.has_backlog()) {
+    local_.summary.has_backlog.reset();
+  } else if (!std::exchange(local_.summary.has_backlog, true)) {
+    outbox_.request_poll();
   }
+  const WithdrawalBackoff::Cause cause = withdrawal_backoff_.get_cause();
+  if (!local_.summary.is_eligible || cause == WithdrawalBackoff::Cause::kNone) return;
+  unready_step_ = cause == WithdrawalBackoff::Cause::kSlow ? UnreadyStep::kTooSlow : UnreadyStep::kFlapping;
+}
+
+/// Nodes agree best if they all accept the version of the primary, or else of the same other voter.
+std::optional<NodeId> HealthMonitor::find_site_source() const {
+  const auto has_answered = [this](NodeId voter) { return peers_.is_answering(voter); };
+  if (const std::optional<NodeId> primary = view_.find_primary(); primary && has_answered(*primary)) return primary;
+  const auto voter = std::ranges::find_if(peers_.get_voters(), has_answered);
+  return voter == peers_.get_voters().end() ? std::nullopt : std::optional(*voter);
+}
+
+void HealthMonitor::update_site(Lease& lease) {
+  const std::optional<NodeId> source = find_site_source();
   if (source) site_ = peers_.get_peer(*source).site;
   if (!source) site_.drained_filters.reset();  // They may have returned since.
   lease.usable_trackers = site_.usable_trackers;

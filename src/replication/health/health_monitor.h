@@ -7,6 +7,7 @@
 #include "replication/health/freshness.h"
 #include "replication/health/mirror_monitor.h"
 #include "replication/health/rejoin_backoff.h"
+#include "replication/health/withdrawal_backoff.h"
 
 namespace seawall::replication {
 
@@ -27,6 +28,8 @@ enum class UnreadyStep : uint8_t {
   kWaitingForFilters,
   kLowLinkMtu,
   kRejoinBackoff,
+  kTooSlow,
+  kFlapping,
 };
 
 std::string_view to_string(UnreadyStep step);
@@ -43,6 +46,7 @@ class HealthMonitor {
   void handle_reply(NodeId source, const Reply& reply);
   void handle_routing(const Routing& routing);
   void set_worker_stalled(bool is_stalled) { is_worker_stalled_ = is_stalled; }
+  void handle_backlog_age(Duration age) { withdrawal_backoff_.handle_backlog_age(age); }
   void update_health();
 
   [[nodiscard]] const Lease& get_lease() const { return lease_; }
@@ -71,7 +75,10 @@ class HealthMonitor {
   /// from a cut-off one that routers use too, so it counts them all. Neither counts a peer that a voter reports as
   /// drained, and a ready filter does not count one that a voter reports as unrouted.
   [[nodiscard]] uint32_t count_filters_in_use(bool is_ready) const;
+  /// Returns the voter whose view of the site this node accepts.
+  [[nodiscard]] std::optional<NodeId> find_site_source() const;
   void update_site(Lease& lease);
+  void update_withdrawal_backoff();
   NodeSet update_silent_trackers();
   /// Updates LocalState::is_partly_connected. Of the other trackers that another voter names as usable, returns those
   /// that this one hears and, unless that leaves none, that hear all the others.
@@ -88,6 +95,7 @@ class HealthMonitor {
   Freshness freshness_;
   CatchUpGate gate_;
   RejoinBackoff rejoin_backoff_;
+  WithdrawalBackoff withdrawal_backoff_;
   MirrorMonitor& mirror_monitor_;
   /// When a router may last have had the `ready` session of the previous process.
   Instant last_proof_time_;  ///< The highest basis so far, or the start of this process.

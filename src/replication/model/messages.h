@@ -77,6 +77,8 @@ struct Summary {
   std::optional<uint64_t> retained_incarnation;
   /// Set while the process is draining in order to exit.
   std::optional<StopKind> stop_kind;
+  /// The node is a filter whose packets have lately waited for a worker.
+  Version3Field<bool> has_backlog;
 
   [[nodiscard]] bool has_planned_drain() const {
     return is_draining && stop_kind.value_or(StopKind::kPlanned) == StopKind::kPlanned;
@@ -141,6 +143,10 @@ struct SiteHealth {
   std::optional<NodeSet> unrouted_filters;
   /// The highest version that the voter has heard a node run. It does not decrease when that node fails.
   std::optional<uint64_t> running_rule_version;
+  /// The nodes that are `ready` at every router that has a session with a node of their role.
+  Version3Field<NodeSet> routed_nodes;
+  /// See Summary::has_backlog.
+  Version3Field<NodeSet> backlogged_nodes;
 };
 
 struct Reply {

@@ -43,6 +43,10 @@ struct Lease {
   NodeSet silent_trackers;
   /// The number of filters among which a site-wide budget is divided; at least 1.
   uint32_t filters_in_use = 1;
+  /// The filters that routers may use. It has every node unless this one is ready and a voter has named them.
+  NodeSet used_filters = ~NodeSet();
+  /// The routers that have a session with this node.
+  uint32_t router_count = 0;
   /// False after 650 ms, longer than a view change, in which no session could have been established.
   bool has_tracker_quorum = false;
   /// The node is ready only by the grace period for swapping to the active rule set.

@@ -81,7 +81,7 @@ void LogWindow::update_window() {
     peak_time_ = now;
   }
   window_bytes_ = is_congested ? chunk_bytes_ / kCongestedChunkDivisor + applied_bytes_
-                               : chunk_bytes_ / kUncongestedChunkDivisor + 2 * peak_bytes_;
+                               : std::max(chunk_bytes_ / kUncongestedChunkDivisor, peak_bytes_ * 3 / 2);
 }
 
 size_t LogWindow::get_free_bytes(SubmitKind kind) const {

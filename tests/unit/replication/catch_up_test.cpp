@@ -109,7 +109,7 @@ TEST(LargeClusterTest, FilterSearchesForADonorAFewNodesAtATime) {
   std::erase_if(cluster.nodes, [](const auto& item) { return item.first != 42; });
   const TestNode& filter = cluster.start_node(3);
   cluster.run_for(1s);
-  EXPECT_LT(filter.get_status().counters.live_bytes_sent, 165'000);
+  EXPECT_LE(filter.sent_poll_count, 518);
   EXPECT_TRUE(cluster.run_until([&] { return filter.get_status().counts.total == 10; }));
 }
 

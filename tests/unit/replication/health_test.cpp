@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -243,12 +242,13 @@ TEST_F(HealthTest, DisplacedFilterReturnsWhenTheOtherFilterLosesOneOfTwoRouters)
   EXPECT_TRUE(cluster.run_until([&] { return !filter.lease.is_serving; }, 200ms));
 }
 
-/// A known issue of the README.
-TEST_F(DisplacedFilterTest, StaysOutWhileTheRouterUsesACutOffFilter) {
+/// Limit 2: this filter gets the same messages as when the other one dies.
+TEST_F(DisplacedFilterTest, ReturnsBesideACutOffFilterAndWithdrawsOnceItHearsIt) {
   cut_off_node(kOtherFilter);
-  const bool has_returned = cluster.run_until([&] { return filter.lease.is_serving; }, 1s);
+  expect_return_within(kPeerTimeout + 2 * kPollInterval);
   EXPECT_TRUE(cluster.get_node(kOtherFilter).lease.is_serving);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_returned), "has_returned");
+  cluster.cut_links.clear();
+  EXPECT_TRUE(cluster.run_until([&] { return !filter.lease.is_serving; }, kRuleSwapGrace + kPeerTimeout));
 }
 
 TEST_F(HealthTest, OnlyFilterReturnsAfterABfdFailureAlthoughItIsBehind) {

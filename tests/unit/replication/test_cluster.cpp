@@ -41,6 +41,7 @@ void TestNode::send(NodeId target, Channel channel, SharedBytes message) {
     message = downgrade_message(message);
   if (!message) return;
   const Message decoded = decode_message(*message);
+  sent_poll_count += std::holds_alternative<Poll>(decoded) ? 1 : 0;
   if (const auto* submit = std::get_if<Submit>(&decoded); submit != nullptr && submit->kind == SubmitKind::kRefresh) {
     submitted_refresh_bytes += submit->entries.size();
   }
@@ -49,7 +50,13 @@ void TestNode::send(NodeId target, Channel channel, SharedBytes message) {
   if (std::holds_alternative<SnapshotPart>(decoded)) {
     bulk_resume_time = std::max(cluster_.now, bulk_resume_time) + part_transmission_time;
   }
-  const Instant send_time = channel == Channel::kBulk ? std::max(cluster_.now, bulk_resume_time) : cluster_.now;
+  Instant send_time = channel == Channel::kBulk ? std::max(cluster_.now, bulk_resume_time) : cluster_.now;
+  if (node.received_bytes_per_second != 0 && channel == Channel::kLive) {
+    Instant& arrival_time = node.live_arrival_times_[id_];
+    send_time = arrival_time =
+        std::max(send_time, arrival_time) +
+        Duration(1s) * std::ssize(*message) / static_cast<int64_t>(node.received_bytes_per_second);
+  }
   node.deliveries_.emplace(send_time + send_delay + cluster_.link_delay,
                            [&node, source = id_, channel, message = std::move(message)](Instant now) {
                              node.replica.on_message(source, channel, *message, now);

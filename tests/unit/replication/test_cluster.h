@@ -61,6 +61,7 @@ class TestNode final : public Environment {
   std::multimap<Instant, std::function<void(Instant)>> deliveries_;
   std::map<ImageId, std::vector<SharedBytes>> images_;
   ImageId committed_image_ = 0;
+  std::map<NodeId, Instant> live_arrival_times_;
 
  public:
   Lease lease;
@@ -84,10 +85,13 @@ class TestNode final : public Environment {
   Instant bulk_resume_time;
   /// Each snapshot part from this node occupies its bulk channel for this long, as on a link with a rate limit.
   Duration part_transmission_time{};
+  /// If not zero, each live connection to this node has this rate, as TCP has on a lossy link.
+  size_t received_bytes_per_second = 0;
   /// The node's clock is behind that of the cluster by this much.
   Duration clock_lag{};
   bool are_workers_running = true;
   uint64_t submitted_refresh_bytes = 0;
+  size_t sent_poll_count = 0;
 };
 
 /// A network in 1 ms steps, for tests of what a replica answers. tests/simulation covers random faults.

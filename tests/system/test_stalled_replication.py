@@ -1,10 +1,11 @@
-"""A filter whose replication thread hangs; journal/bugs/tallies-3-*.md describes the bug."""
+"""Filters whose replication threads hang while their workers and BFD threads run."""
 
+import contextlib
 import os
 import signal
+import time
 from collections.abc import Callable
 
-import pytest
 from bfd_responder import UP, BfdResponder
 from local_cluster import LocalCluster, pause_process, wait_until
 from paused_thread import pause_thread
@@ -14,7 +15,7 @@ OLD_CLIENT_PORT, NEW_CLIENT_PORT = 5000, 5001
 
 
 def test_a_filter_whose_replication_thread_hangs_catches_up_or_withdraws(
-    cluster: LocalCluster, connect_router: Callable[[LocalCluster], BfdResponder], request: pytest.FixtureRequest
+    cluster: LocalCluster, connect_router: Callable[[LocalCluster], BfdResponder]
 ) -> None:
     router = connect_router(cluster)
 
@@ -41,6 +42,27 @@ def test_a_filter_whose_replication_thread_hangs_catches_up_or_withdraws(
                 os.kill(pid, signal.SIGCONT)
     cluster.wait_until_ready()
 
-    # Not strict: a stall of the machine can withdraw the filter just before its thread stops.
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=False, reason="`is_serving` has no deadline"))
     assert is_forwarded or not is_in_use
+    wait_until(lambda: is_session_up("filter-1", "ready"))
+
+
+def test_filters_whose_replication_threads_all_hang_keep_forwarding(
+    cluster: LocalCluster, connect_router: Callable[[LocalCluster], BfdResponder]
+) -> None:
+    router = connect_router(cluster)
+    network = Network(cluster)
+    network.establish_session(OLD_CLIENT_PORT)
+    filters = [node for node in cluster.get_nodes().values() if node["role"] == "filter"]
+    wait_until(lambda: all(network.is_forwarded(node, OLD_CLIENT_PORT) for node in filters))
+
+    def list_filters(kind: str) -> list[dict]:
+        addresses = (router.nodes[node["name"]][f"bfd_{kind}_address"].split(":")[0] for node in filters)
+        return [node for node, address in zip(filters, addresses, strict=True) if router.remote_states[address] == UP]
+
+    with contextlib.ExitStack() as stack:
+        for node in filters:
+            stack.enter_context(pause_thread(node["pid"], "replication"))
+        wait_until(lambda: not list_filters("ready"))
+        time.sleep(0.3)  # Many rounds of queries for a replacement.
+        assert list_filters("usable")
+        assert all(network.is_forwarded(node, OLD_CLIENT_PORT) for node in list_filters("usable"))
