@@ -42,7 +42,7 @@ def test_create_works_where_new_devices_have_no_ipv6(site: RoutedSite, servers: 
     assert "trackers" in site.router.run_command("tc", "filter", "show", "dev", "servers", "egress")
 
 
-def test_create_loses_no_packet_of_a_tunnel_from_release_0_1_0(site: RoutedSite) -> None:
+def test_create_loses_no_packet_of_a_tunnel_from_commit_1fad856(site: RoutedSite) -> None:
     filter_socket = open_tunnel_endpoint(site, create_node(site), "filter")
     site.router.run_script("""
         ip link set filters arp on
@@ -90,7 +90,7 @@ def test_create_accepts_a_missing_node_interface(site: RoutedSite) -> None:
     site.router.run_command(ROUTER_FILES / "tunnels", "create")
 
 
-def test_create_adds_only_the_tunnels_and_the_ipv4_address_of_release_0_1_0(site: RoutedSite) -> None:
+def test_create_adds_only_the_tunnels_and_the_ipv4_address_of_commit_1fad856(site: RoutedSite) -> None:
     def list_addresses() -> dict[str, list[str]]:
         devices = json.loads(site.router.run_command("ip", "-json", "address"))
         return {

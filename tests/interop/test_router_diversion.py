@@ -181,7 +181,7 @@ def test_every_uplink_is_diverted_and_admits_no_protected_source(site: RoutedSit
     assert " to " not in site.router.run_command("ip", "rule")
 
 
-def test_divert_takes_over_the_rules_of_release_0_1_0(site: RoutedSite) -> None:
+def test_divert_takes_over_the_rules_of_commit_6a3d1eb(site: RoutedSite) -> None:
     site.router.run_script("ip rule add priority 900 iif uplink to 198.51.100.0/24 lookup 200 protocol 94")
     for verb in ("create", "divert"):
         site.router.run_command(ROUTER_FILES / "tunnels", verb)

@@ -93,7 +93,7 @@ def site(root, tmp_path):
 def test_package_has_its_user_dependencies_and_version(root, site):
     assert re.search("^seawall:x:", (root / "etc/passwd").read_text(), re.MULTILINE)
     status = (root / "var/lib/dpkg/status").read_text()
-    assert "libsodium" in status and "Status: install ok installed" in status
+    assert "libsodium" in status and "ca-certificates" in status and "Status: install ok installed" in status
     assert f"Version: {site.run('seawall --version').split()[1]}" in status
 
 
@@ -113,6 +113,19 @@ def test_only_the_removal_of_the_package_stops_its_nodes(root, tmp_path, action)
     (tmp_path / "systemctl").symlink_to("/bin/echo")
     output = subprocess.check_output(["/bin/sh", "-c", script, "prerm", action], env={"PATH": tmp_path}, text=True)
     assert output == ("stop seawall-filter@*.service seawall-tracker@*.service\n" if action == "remove" else "")
+
+
+def test_a_purge_disables_the_units_and_keeps_the_data(root, tmp_path):
+    wants = tmp_path / "etc/systemd/system/multi-user.target.wants"
+    for directory in (wants, tmp_path / "var/lib/seawall"):
+        directory.mkdir(parents=True)
+    for name in ("seawall-filter@a.service", "seawall-tracker@b.service", "ssh.service"):
+        (wants / name).symlink_to(f"/lib/systemd/system/{name}")
+    for action, expected_count in (("upgrade", 3), ("remove", 3), ("purge", 1)):
+        script = root / "var/lib/dpkg/info/seawall.postrm"
+        subprocess.run([script, action], env=os.environ | {"DPKG_ROOT": str(tmp_path)}, check=True)
+        assert len(list(wants.iterdir())) == expected_count
+    assert (tmp_path / "var/lib/seawall").is_dir()
 
 
 def test_installed_lab_runs_the_main_job(root, site, tmp_path):

@@ -38,6 +38,7 @@ std::optional<NetworkInterface> find_network_interface(const std::string& name) 
   if (try_interface_ioctl(name, SIOCGIFHWADDR, request)) {
     std::copy_n(request.ifr_hwaddr.sa_data, interface.mac_address.size(), interface.mac_address.begin());
   }
+  if (try_interface_ioctl(name, SIOCGIFMTU, request)) interface.mtu = request.ifr_mtu;
   if (ethtool_channels channels{ETHTOOL_GCHANNELS}; try_ethtool_command(name, &channels)) {
     interface.receive_queue_count = std::max(channels.combined_count + channels.rx_count, 1U);
   }

@@ -16,6 +16,7 @@ struct NetworkInterface {
   unsigned receive_queue_count = 1;
   std::string driver;
   MacAddress mac_address{};
+  unsigned mtu = 0;
 
   bool operator==(const NetworkInterface&) const = default;
 };

@@ -18,6 +18,7 @@ struct PortGroup::Queues {
   std::unique_ptr<SourcePorts> source_ports;
   /// Changes with either binding. Relaxed loads suffice, because the monitors' mutexes order the bindings.
   std::atomic<uint64_t> generation = 1;
+  XdpLink xdp_link;
   std::unique_ptr<InterfaceMonitor> xdp_monitor;
   std::unique_ptr<InterfaceMonitor> tap_monitor;
 
@@ -28,13 +29,14 @@ struct PortGroup::Queues {
     return tap_monitor ? tap_monitor->get_binding() : nullptr;
   }
 
-  std::shared_ptr<InterfaceBinding> bind_xdp(const NetworkInterface& interface) const {
+  std::shared_ptr<InterfaceBinding> bind_xdp(const NetworkInterface& interface) {
     if (interface.driver == "bonding") {
       spdlog::warn("xdp_interface {} is a bond, on which AF_XDP cannot receive; using UDP sockets", interface.name);
       return nullptr;
     }
     try {
-      return std::make_shared<XdpBinding>(interface, options.udp.local, options.accepts_gre, options.port_count);
+      return std::make_shared<XdpBinding>(xdp_link, interface, options.udp.local, options.accepts_gre,
+                                          options.port_count);
     } catch (const XdpUnsupportedError& error) {
       spdlog::warn("{}; using UDP sockets", error.what());
       return nullptr;

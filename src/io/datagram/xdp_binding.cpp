@@ -11,6 +11,8 @@ namespace {
 /// For one reader's queues together. At 1 Mpps this covers a stall of 32 ms.
 constexpr size_t kRingEntriesPerReader = 32768;
 constexpr size_t kRingSizeMin = 4096;
+/// The Ethernet header, two VLAN tags and the frame check sequence.
+constexpr unsigned kFrameOverheadMax = 26;
 
 void warn_of_poor_spreading(const NetworkInterface& interface, size_t reader_count) {
   if (interface.receive_queue_count < reader_count) {
@@ -29,20 +31,32 @@ void warn_of_poor_spreading(const NetworkInterface& interface, size_t reader_cou
 
 }  // namespace
 
-XdpBinding::XdpBinding(const NetworkInterface& interface, const Endpoint& endpoint, bool accepts_gre,
-                       size_t reader_count) {
+XdpBinding::XdpBinding(XdpLink& link, const NetworkInterface& interface, const Endpoint& endpoint, bool accepts_gre,
+                       size_t reader_count)
+    : program_(link, interface, endpoint, accepts_gre) {
   const unsigned queue_count = interface.receive_queue_count;
-  const XdpProgram& program = program_.emplace(interface, endpoint, accepts_gre);
+  // In zero-copy mode the card drops a frame that exceeds an AF_XDP frame, before the program can pass it to the
+  // kernel.
+  const bool allows_zero_copy = interface.mtu + kFrameOverheadMax <= XdpProgram::kFrameSizeMax;
+  if (!allows_zero_copy) {
+    spdlog::warn("{} has MTU {}, so AF_XDP copies each packet; zero-copy mode needs at most {}", interface.name,
+                 interface.mtu, XdpProgram::kFrameSizeMax - kFrameOverheadMax);
+  }
   const auto ring_size = static_cast<uint32_t>(std::bit_ceil(
       std::clamp(kRingEntriesPerReader * reader_count / queue_count, kRingSizeMin, kRingEntriesPerReader)));
   for (unsigned index = 0; index < queue_count; ++index) {
-    sockets_.push_back(std::make_unique<XdpSocket>(XdpSocketOptions{interface.name, index, ring_size, reader_count}));
+    sockets_.push_back(std::make_unique<XdpSocket>(
+        XdpSocketOptions{interface.name, index, ring_size, reader_count, allows_zero_copy}));
   }
   // Only now, because nobody reads the first socket while the others are created.
-  for (unsigned index = 0; index < queue_count; ++index) program.add_socket(index, sockets_[index]->get_descriptor());
+  for (unsigned index = 0; index < queue_count; ++index) program_.add_socket(index, sockets_[index]->get_descriptor());
   spdlog::info("receiving by AF_XDP in {} mode from {} queues of {}",
                sockets_[0]->is_zero_copy() ? "zero-copy" : "copy", queue_count, interface.name);
   warn_of_poor_spreading(interface, reader_count);
+}
+
+void XdpBinding::stop_steering() {
+  for (unsigned index = 0; index < sockets_.size(); ++index) program_.remove_socket(index);
 }
 
 std::vector<ReceiveQueue*> XdpBinding::list_queues() const {

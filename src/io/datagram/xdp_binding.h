@@ -10,17 +10,18 @@ namespace seawall {
 class XdpBinding final : public InterfaceBinding {
  public:
   /// See XdpProgram for `endpoint` and `accepts_gre`.
-  XdpBinding(const NetworkInterface& interface, const Endpoint& endpoint, bool accepts_gre, size_t reader_count);
+  XdpBinding(XdpLink& link, const NetworkInterface& interface, const Endpoint& endpoint, bool accepts_gre,
+             size_t reader_count);
 
   std::vector<ReceiveQueue*> list_queues() const override;
-  void stop_steering() override { program_.reset(); }
+  void stop_steering() override;
 
   /// By queue index.
   std::span<const std::unique_ptr<XdpSocket>> get_sockets() const { return sockets_; }
 
  private:
   std::vector<std::unique_ptr<XdpSocket>> sockets_;
-  std::optional<XdpProgram> program_;
+  XdpProgram program_;
 };
 
 }  // namespace seawall

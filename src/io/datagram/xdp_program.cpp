@@ -88,7 +88,25 @@ std::vector<bpf_insn> assemble_program(const NetworkInterface& interface, const 
 
 }  // namespace
 
-XdpProgram::XdpProgram(const NetworkInterface& interface, const Endpoint& endpoint, bool accepts_gre)
+void XdpLink::attach_program(const NetworkInterface& interface, int program_descriptor) {
+  if (link_ && interface_index_ == interface.index && bpf_link_update(link_.get(), program_descriptor, nullptr) == 0)
+    return;
+  link_ = {};
+  interface_index_ = interface.index;
+  // The kernel's generic mode runs after GRO, and does not tell where the datagrams of a merged packet end.
+  const bpf_link_create_opts options{.sz = offsetof(bpf_link_create_opts, flags) + sizeof(__u32),
+                                     .flags = XDP_FLAGS_DRV_MODE};
+  link_ = FileDescriptor(bpf_link_create(program_descriptor, static_cast<int>(interface.index), BPF_XDP, &options));
+  if (!link_ && errno == EOPNOTSUPP) {
+    throw XdpUnsupportedError("xdp_interface {} has the driver {}, which does not support XDP, or not at MTU {}",
+                              interface.name, interface.driver, interface.mtu);
+  }
+  if (!link_) {
+    throw_system_error("cannot attach the XDP program; xdp_interface must have no other one, and no jumbo MTU");
+  }
+}
+
+XdpProgram::XdpProgram(XdpLink& link, const NetworkInterface& interface, const Endpoint& endpoint, bool accepts_gre)
     : socket_map_(bpf_map_create(BPF_MAP_TYPE_XSKMAP, "seawall_sockets", sizeof(int), sizeof(int),
                                  interface.receive_queue_count, nullptr)) {
   if (!socket_map_) throw_system_error("cannot create the AF_XDP socket map; grant CAP_BPF and CAP_NET_ADMIN");
@@ -96,16 +114,7 @@ XdpProgram::XdpProgram(const NetworkInterface& interface, const Endpoint& endpoi
   const FileDescriptor program(
       bpf_prog_load(BPF_PROG_TYPE_XDP, "seawall_steer", "MIT", instructions.data(), instructions.size(), nullptr));
   if (!program) throw_system_error("cannot load the XDP program; grant CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN");
-  // The kernel's generic mode runs after GRO, and does not tell where the datagrams of a merged packet end.
-  const bpf_link_create_opts link_options{.sz = offsetof(bpf_link_create_opts, flags) + sizeof(__u32),
-                                          .flags = XDP_FLAGS_DRV_MODE};
-  link_ = FileDescriptor(bpf_link_create(program.get(), static_cast<int>(interface.index), BPF_XDP, &link_options));
-  if (!link_ && errno == EOPNOTSUPP) {
-    throw XdpUnsupportedError("xdp_interface {} has the driver {}, which does not support XDP", interface.name,
-                              interface.driver);
-  }
-  if (!link_)
-    throw_system_error("cannot attach the XDP program; xdp_interface must have no other one, and no jumbo MTU");
+  link.attach_program(interface, program.get());
 }
 
 void XdpProgram::add_socket(unsigned queue_index, int socket_descriptor) const {
@@ -113,5 +122,7 @@ void XdpProgram::add_socket(unsigned queue_index, int socket_descriptor) const {
     throw_system_error("cannot steer queue {} to its AF_XDP socket", queue_index);
   }
 }
+
+void XdpProgram::remove_socket(unsigned queue_index) const { bpf_map_delete_elem(socket_map_.get(), &queue_index); }
 
 }  // namespace seawall

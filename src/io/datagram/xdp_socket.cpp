@@ -55,8 +55,9 @@ XdpSocket::XdpSocket(const XdpSocketOptions& options)
   memory_.reset(memory);
 
   // With XDP_USE_NEED_WAKEUP, Intel's drivers would stop receiving anything on a queue whose receive ring is full.
+  const uint16_t bind_flags = options.allows_zero_copy ? 0 : XDP_COPY;
   const xsk_socket_config socket_config{
-      options.receive_ring_size, kTransmitFrameCount, {XSK_LIBXDP_FLAGS__INHIBIT_PROG_LOAD}, 0, 0};
+      options.receive_ring_size, kTransmitFrameCount, {XSK_LIBXDP_FLAGS__INHIBIT_PROG_LOAD}, 0, bind_flags};
   xsk_socket* socket = nullptr;
   std::vector<uint64_t> offsets;
   for (uint64_t index = 0; index < receive_frame_count_ + kTransmitFrameCount; ++index) {

@@ -19,9 +19,11 @@ struct XdpSocketOptions {
   unsigned queue_index = 0;
   uint32_t receive_ring_size = 0;  ///< A power of two.
   size_t reader_count = 1;         ///< The bound of ReceiveBatch::get_reader_index.
+  bool allows_zero_copy = true;
 };
 
-/// One AF_XDP socket with its frame memory and rings. The kernel uses zero-copy mode where the driver has it.
+/// One AF_XDP socket with its frame memory and rings. The kernel uses zero-copy mode if that is allowed and the driver
+/// has it.
 ///
 /// Any thread may receive; a reader's frames stay valid until it reads this socket again. Only one thread may send.
 class XdpSocket final : public ReceiveQueue {

@@ -127,6 +127,17 @@ TEST_F(XdpPortTest, ReadsEveryQueueWhenTheyOutnumberThePorts) {
   EXPECT_EQ(count_kernel_datagrams(), 0);
 }
 
+TEST_F(XdpPortTest, KeepsAProgramAttachedWhileItBindsAgain) {
+  run_shell("ip link set inner mtu 2500");
+  for (const PacketPath path : {PacketPath::kSockets, PacketPath::kXdpCopy}) {
+    ASSERT_TRUE(wait_for_path(path));
+    uint32_t program_id = 0;
+    ASSERT_EQ(bpf_xdp_query_id(static_cast<int>(if_nametoindex("inner")), 0, &program_id), 0);
+    EXPECT_NE(program_id, 0);
+    expect_delivery(*outer_port, *ports[0], {payload});
+  }
+}
+
 TEST_F(XdpPortTest, ReceivesThroughTheKernelWhatItsProgramSeesOnAnotherDevice) {
   // A bond attaches its program to its lower devices in this way.
   create_pair("lower", "other");
