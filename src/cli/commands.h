@@ -8,6 +8,7 @@ namespace seawall {
 
 // Each function adds one subcommand, or one group of them, to `app`.
 void add_init_command(CLI::App& app);
+void add_restore_command(CLI::App& app);
 void add_up_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_sessions_command(CLI::App& app);

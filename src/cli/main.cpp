@@ -16,6 +16,7 @@ constexpr int kUsageExitCode = 2;
 void add_commands(CLI::App& app) {
   app.require_subcommand(1);
   add_init_command(app);
+  add_restore_command(app);
   add_up_command(app);
   add_node_commands(app);
   add_status_command(app);

@@ -45,7 +45,9 @@ bool Replica::restore_checkpoint(ByteView checkpoint, const ParallelRunner& run_
   }
 }
 
-std::optional<Bytes> Replica::take_checkpoint() { return parts_->checkpoint_encoder.encode_if_changed(); }
+std::optional<Bytes> Replica::take_checkpoint() {
+  return parts_->checkpoint_encoder.encode_if_changed(parts_->snapshot_loader.get_donor().has_value());
+}
 
 Instant Replica::on_timer(Instant now) {
   parts_->advance_to(now);
@@ -163,6 +165,10 @@ void Replica::remove_node(RequestId request, NodeId node, Instant now) {
                                make_completion(parts_->core.environment, request));
 }
 
+void Replica::permit_bootstrap(Instant now) {
+  parts_->core.local.bootstrap_deadline = std::max(parts_->core.local.bootstrap_deadline, now + kRequestTimeout);
+}
+
 void Replica::force_recovery(RequestId request, Instant now) {
   parts_->advance_to(now);
   Core& core = parts_->core;
@@ -173,6 +179,10 @@ void Replica::force_recovery(RequestId request, Instant now) {
   if (core.view.find_primary() && core.local.summary.is_current && core.store.get_state().awaited_nodes.none()) {
     return core.environment.complete_request(
         request, {RequestOutcome::kRefused, "the cluster has a working primary and needs no recovery"});
+  }
+  if (core.local.awaits_data && core.local.assess_reachable_data() == SiteData::kAbsent) {
+    return core.environment.complete_request(
+        request, {RequestOutcome::kRefused, "no voter has a table to recover; " + std::string(kAbsentDataAdvice)});
   }
   parts_->recovery_requests.push_back(request);
   parts_->recovery_deadline = core.clock.get_now() + kRequestTimeout;

@@ -88,6 +88,8 @@ class Replica {
   void put_node(RequestId request, RosterEntry node, Instant now);
   /// Forgets a stopped or drained node. At least two voters and one filter must remain.
   void remove_node(RequestId request, NodeId node, Instant now);
+  /// Gives this node a bootstrap permit for the duration of a request.
+  void permit_bootstrap(Instant now);
   /// On a voter: starts a recovery view from whichever nodes answer, without the usual quorum. It needs two voters.
   void force_recovery(RequestId request, Instant now);
 

@@ -148,8 +148,8 @@ void Replica::Parts::complete_recovery_requests() {
   const bool has_recovered = core.view.find_primary() && core.local.summary.is_current;
   if (!has_recovered && core.clock.get_now() < recovery_deadline) return;
   const RequestResult failure{RequestOutcome::kUnavailable,
-                              "no recovery view started: it needs two running voters; start a second, even with an "
-                              "empty data directory, and try again"};
+                              "no recovery view started: it needs two running voters, of which one has its data; "
+                              "see `seawall status`"};
   view_change_initiator.force_recovery(kNever);
   const bool awaits_operator = has_recovered && core.store.get_state().awaited_nodes.any();
   for (const RequestId request : std::exchange(recovery_requests, {})) {

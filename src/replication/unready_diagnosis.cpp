@@ -54,7 +54,9 @@ std::string UnreadyDiagnosis::describe_wait() const {
            "or remove it to give them up, and restart this node";
   }
   const UnreadyStep step = health_.get_unready_step();
-  const std::string cause = describe_cause(step);
+  if (step == UnreadyStep::kNone) return {};
+  if (std::string missing_data = describe_missing_data(); !missing_data.empty()) return missing_data;
+  const std::string cause = join_clauses({describe_cause(step), loader_.describe_stall()});
   return cause.empty() ? std::string(to_string(step)) : fmt::format("{}: {}", to_string(step), cause);
 }
 
@@ -68,6 +70,25 @@ void UnreadyDiagnosis::report_lasting_wait() {
   const auto second_count = static_cast<uint64_t>(reported_wait_ / std::chrono::seconds(1));
   environment_.report_event({EventKind::kStillUnready, peers_.get_local_id(), second_count,
                              fmt::format("not ready for {} s: {}", second_count, describe_wait())});
+}
+
+std::string UnreadyDiagnosis::describe_missing_data() const {
+  const SiteData data = local_.assess_reachable_data();
+  const auto is_reachable = [this](NodeId node) { return peers_.is_reachable(node); };
+  if (data == SiteData::kSufficient || view_.find_leader() ||
+      !Quorums::is_voter_quorum(peers_.count_nodes(is_reachable)))
+    return {};
+  const auto is_empty_voter = [&](NodeId node) {
+    return peers_.is_voter(node) && is_reachable(node) && !peers_.get_peer(node).summary.has_data();
+  };
+  return join_clauses({format_clause("no stored data on", format_nodes(is_empty_voter)),
+                       format_clause("no answer from", format_nodes([&](NodeId node) {
+                                       return peers_.is_voter(node) && !is_reachable(node);
+                                     })),
+                       data == SiteData::kAbsent
+                           ? std::string(kAbsentDataAdvice)
+                           : "start another voter with its data directory, or run `seawall cluster recover` to go on "
+                             "with the remaining data"});
 }
 
 std::string UnreadyDiagnosis::describe_transfer() const {

@@ -23,6 +23,8 @@ class UnreadyDiagnosis {
  private:
   [[nodiscard]] std::string describe_cause(UnreadyStep step) const;
   [[nodiscard]] std::string describe_voters() const;
+  /// Returns an empty string unless the site waits for data directories or a bootstrap.
+  [[nodiscard]] std::string describe_missing_data() const;
   [[nodiscard]] std::string describe_transfer() const;
   [[nodiscard]] std::string describe_missing_quorum() const;
   [[nodiscard]] std::string describe_rules() const;

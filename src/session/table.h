@@ -160,7 +160,9 @@ class SessionTable {
   /// dirty bits, if those that are live under `clock` have `expected_digest` and the overflow counts match the slots.
   /// Otherwise changes nothing and returns false: the caller must then zero the memory. No other thread may use the
   /// table meanwhile. Of the entries outside the replicated table, the dirty, unexpired ones stay, and stay dirty.
-  bool adopt_memory(const ExpiryClock& clock, uint64_t expected_digest, const ParallelRunner& run_parallel);
+  /// Without `expected_digest` the unconfirmed ones stay too, and reset_for_reload must follow.
+  bool adopt_memory(const ExpiryClock& clock, std::optional<uint64_t> expected_digest,
+                    const ParallelRunner& run_parallel);
   /// Returns true if an entry is outside the replicated table.
   bool has_local_entries() const;
   /// Advances the clock; expiry costs O(1) per tick. Horizons must not decrease unless the table is empty, or

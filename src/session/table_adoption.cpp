@@ -53,13 +53,14 @@ uint64_t scan_partition(const Implementation& table, size_t partition_index, con
 }
 
 /// Leaves only what the log has replicated, and the unexpired extra sessions, of which no other node may have a copy.
-void forget_observations(Implementation& table, const std::vector<Slot*>& dirty_slots) {
+void forget_observations(Implementation& table, const std::vector<Slot*>& dirty_slots, bool keeps_unconfirmed) {
   for (Slot* slot : dirty_slots) {
     PackedEntry entry = table.slots.read(*slot);
     if (entry.state.has(SlotState::kLocalOnly)) ++table.get_local_count(*slot);
-    const bool is_extra = entry.state.has(SlotState::kLocalOnly) && entry.state.has(SlotState::kDirty);
+    const bool is_extra =
+        entry.state.has(SlotState::kLocalOnly) && (keeps_unconfirmed || entry.state.has(SlotState::kDirty));
     if (is_extra && !entry.state.is_expired(table.clock) && table.find(entry).slot == slot) {
-      table.set_dirty_bit(*slot);
+      if (entry.state.has(SlotState::kDirty)) table.set_dirty_bit(*slot);
       continue;
     }
     entry.state.bits = slot->state &= ~SlotState::kDirty;
@@ -69,7 +70,7 @@ void forget_observations(Implementation& table, const std::vector<Slot*>& dirty_
 
 }  // namespace
 
-bool SessionTable::adopt_memory(const ExpiryClock& clock, uint64_t expected_digest,
+bool SessionTable::adopt_memory(const ExpiryClock& clock, std::optional<uint64_t> expected_digest,
                                 const ParallelRunner& run_parallel) {
   Implementation& table = *implementation_;
   SEAWALL_ASSERT(!table.has_replicated_entries);
@@ -92,7 +93,7 @@ bool SessionTable::adopt_memory(const ExpiryClock& clock, uint64_t expected_dige
     digest += shard.digest.get_total().digest;
     overflow_difference += shard.overflow_difference;
   }
-  if (digest != expected_digest || overflow_difference != 0 ||
+  if (digest != expected_digest.value_or(digest) || overflow_difference != 0 ||
       std::ranges::any_of(shards, &Shard::has_wrong_overflow_flag)) {
     table.slots.restore_ipv6_allocation({});
     return false;
@@ -112,7 +113,8 @@ bool SessionTable::adopt_memory(const ExpiryClock& clock, uint64_t expected_dige
     }
   }
   table.slots.restore_ipv6_allocation(is_ipv6_index_used);
-  for (const Shard& shard : shards) forget_observations(table, shard.dirty_slots);
+  for (const Shard& shard : shards)
+    forget_observations(table, shard.dirty_slots, /*keeps_unconfirmed=*/!expected_digest);
   return true;
 }
 

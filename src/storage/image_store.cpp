@@ -3,44 +3,11 @@
 #include <algorithm>
 #include <utility>
 
-#include "replication/model/messages.h"
-
 namespace seawall::storage {
 namespace {
 
 constexpr const char* kCommittedName = "image";
 constexpr size_t kFlushSize = size_t{1} << 20;
-
-/// Returns the ancestry of the snapshot in the image `name`, or no value if its first record is missing or unreadable.
-std::optional<replication::ViewChain> read_view_chain(const DataDirectory& directory, const std::string& name) {
-  // read_image reports a damaged file.
-  const DataDirectory probe(directory.get_file_system(), directory.get_cluster_id(), [](const std::string&) {});
-  std::optional<replication::ViewChain> chain;
-  try {
-    probe.read_file(name, FileKind::kImage, [&](RecordReader& records) {
-      const replication::Message message = replication::decode_message(records.read_record().value_or(ByteView()));
-      if (const auto* start = std::get_if<replication::SnapshotStart>(&message)) chain = start->state.chain;
-    });
-  } catch (const ForeignFileError&) {
-    return std::nullopt;
-  }
-  return chain;
-}
-
-/// Renames the committed image if it shares no view with the image `new_name`: it may be the last copy of its sessions.
-void preserve_unrelated_image(const DataDirectory& directory, const std::string& new_name) {
-  const std::optional<replication::ViewChain> old_chain = read_view_chain(directory, kCommittedName);
-  if (!old_chain) return;
-  const std::optional<replication::ViewChain> new_chain = read_view_chain(directory, new_name);
-  FileSystem& file_system = directory.get_file_system();
-  if (!new_chain) throw Error("cannot read the first record of {}", file_system.get_path(new_name));
-  if (new_chain->may_descend_from(*old_chain)) return;
-  const replication::Version& version = old_chain->tip;
-  const std::string name = fmt::format("{}-unrelated-{:016x}-{}", kCommittedName, version.view.id, version.index);
-  file_system.rename_file(kCommittedName, name);
-  directory.report_problem(fmt::format("the previous image shares no view with the cluster's table, and is kept as {}",
-                                       file_system.get_path(name)));
-}
 
 }  // namespace
 
@@ -101,7 +68,6 @@ void ImageStore::write_image(Image& image, WriteLevel level) {
       for (auto& [id, other] : images_) {
         if (id < image.id || other.state == ImageState::kCommitted) abandon_image(other);
       }
-      preserve_unrelated_image(directory_, image.get_name());
       file_system.rename_file(image.get_name(), kCommittedName);
       image.state = ImageState::kCommitted;
     }

@@ -40,6 +40,10 @@ void RuleStore::add_to_history(const RuleSet& rule_set, RuleHistoryKind kind) co
   }
 }
 
+void RuleStore::remove_from_history(uint64_t version) const {
+  for (const std::string_view prefix : kHistoryPrefixes) directory_.discard_file(get_history_name(prefix, version));
+}
+
 std::vector<RuleSet> RuleStore::list_history() const {
   std::vector<RuleSet> history;
   for (const std::string& name : list_history_files()) {

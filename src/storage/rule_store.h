@@ -29,6 +29,7 @@ class RuleStore {
 
   /// Records an activated set and removes the oldest of its kind beyond kHistorySizeMax. Throws an Error on failure.
   void add_to_history(const replication::RuleSet& rule_set, RuleHistoryKind kind = RuleHistoryKind::kMajor) const;
+  void remove_from_history(uint64_t version) const;
   /// Returns the history in descending order of version. `content` is null, so that listing reads little.
   [[nodiscard]] std::vector<replication::RuleSet> list_history() const;
   [[nodiscard]] std::optional<replication::RuleSet> find_in_history(uint64_t version) const;

@@ -35,7 +35,7 @@ bool open_files(MemoryFileSystem files) {
   try {
     voter.start_process();
     while (world.get_time() < 5ms) world.run_step();
-    const NodeDisk::Stores stores(files, nullptr);
+    const NodeDisk::Stores stores(files, NodeDisk::kClusterId, nullptr);
     const bool has_rules = stores.rules.load_rules().has_value();
     return storage::load_roster(stores.directory) || has_rules || voter.get_status().version.is_set();
   } catch (const storage::ForeignFileError&) {
@@ -52,7 +52,8 @@ std::vector<Bytes> make_seed_inputs() {
   simulation::Simulation simulation(scenario);
   simulation.run_scenario();
   MemoryFileSystem& files = simulation.get_world().nodes[0].disk.get_files();
-  storage::store_roster(NodeDisk::Stores(files, nullptr).directory, simulation.get_world().make_roster());
+  storage::store_roster(NodeDisk::Stores(files, NodeDisk::kClusterId, nullptr).directory,
+                        simulation.get_world().make_roster());
 
   std::vector<Bytes> seeds;
   for (const auto& [name, kind] : kFiles) {

@@ -85,6 +85,17 @@ void Administrator::drain_node(Node& node, const std::function<void(bool)>& cont
       });
 }
 
+void Administrator::hide_volume(Node& node, Duration duration) {
+  const auto exchange_volume = [this, &node] {
+    node.stop_process(/*loses_power=*/true);
+    node.disk.exchange_volume();
+    hidden_volumes_.flip(node.get_id());
+    schedule_restart(node, 100ms);
+  };
+  exchange_volume();
+  continue_after(duration, exchange_volume);
+}
+
 void Administrator::add_node(Node& node) {
   world_.configured_nodes[node.get_id()] = true;
   send_roster_change(node.get_id());
@@ -158,13 +169,27 @@ bool Administrator::is_wait_permitted() const {
   return std::ranges::none_of(world_.nodes, is_ready) && std::ranges::count_if(world_.nodes, is_failed_voter) >= 2;
 }
 
+bool Administrator::have_voters_lost_disks() const {
+  return (world_.fault_history.disk_fault_nodes & world_.select_nodes(&Node::is_voter)).count() >= 2;
+}
+
+bool Administrator::needs_restore() const {
+  return have_voters_lost_disks() && is_command_requested("seawall restore") &&
+         !is_command_requested("seawall cluster recover");
+}
+
 bool Administrator::needs_forced_recovery() const {
-  const auto asks_for_recovery = [](const Node& node) {
-    return node.is_alive() && node.get_status().unready_reason.find("seawall cluster recover") != std::string::npos;
-  };
   const auto stays_dead = [this](const Node& dead) {
     return !dead.is_alive() && restart_times_.at(dead.get_id()) >= kForever &&
            std::ranges::any_of(world_.nodes, [&](const Node& node) { return node.knows_peer(dead.get_id()); });
+  };
+  return (std::ranges::any_of(world_.nodes, stays_dead) || have_voters_lost_disks()) &&
+         is_command_requested("seawall cluster recover");
+}
+
+bool Administrator::is_command_requested(std::string_view command) const {
+  const auto names_command = [command](const Node& node) {
+    return node.is_alive() && node.get_status().unready_reason.find(command) != std::string::npos;
   };
   const auto is_obstructed = [this](const Node& node) {
     if (!node.is_alive()) return world_.configured_nodes[node.get_id()] && restart_times_.at(node.get_id()) < kForever;
@@ -173,8 +198,8 @@ bool Administrator::needs_forced_recovery() const {
       return reachable_time != kForever && reachable_time + 2s > world_.get_time();
     });
   };
-  return std::ranges::none_of(world_.nodes, is_obstructed) && std::ranges::any_of(world_.nodes, stays_dead) &&
-         is_wait_permitted() && std::ranges::any_of(world_.nodes, asks_for_recovery);
+  return hidden_volumes_.none() && std::ranges::none_of(world_.nodes, is_obstructed) && is_wait_permitted() &&
+         std::ranges::any_of(world_.nodes, names_command);
 }
 
 void Administrator::continue_after(Duration delay, Continuation continuation) {

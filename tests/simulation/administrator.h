@@ -6,7 +6,8 @@
 
 namespace seawall::simulation {
 
-/// The process supervisor and the operator's procedures: restarts, drains, roster changes and forced recovery.
+/// The process supervisor and the operator's procedures: restarts, drains, roster changes, forced recoveries and
+/// restores.
 class Administrator final : public Observer {
  public:
   Administrator(World& world, const Router& router) : world_(world), router_(router), random_(world.split_random()) {
@@ -31,6 +32,14 @@ class Administrator final : public Observer {
   /// Asks a voter to start a recovery view without the usual quorum.
   void force_recovery(bool& has_effect);
 
+  /// Restarts `node` without its data directory, and with it after `duration`.
+  void hide_volume(Node& node, Duration duration);
+  /// Returns true if the status names a restore as the only remedy, after two voters have lost their disks.
+  [[nodiscard]] bool needs_restore() const;
+  /// Gives up this cluster.
+  void restore_site() { has_restored_ = true; }
+  [[nodiscard]] bool has_restored() const { return has_restored_; }
+
   /// False once every restart and procedure has ended.
   [[nodiscard]] bool is_busy() const { return activity_count_ > 0; }
   /// Repeats the roster changes that the cluster has lost together with its state.
@@ -46,10 +55,14 @@ class Administrator final : public Observer {
   void send_request(Node& node, Node::Request request, const std::function<void(bool has_succeeded)>& continuation);
   /// `continuation` is told whether the process that was asked has drained.
   void drain_node(Node& node, const std::function<void(bool is_drained)>& continuation);
-  /// Forces a recovery if the faults are over, a node stays dead, the promises permit a wait and the status asks for
-  /// it. Any other wait ends as the finding no-recovery, whatever the status says.
+  /// Forces a recovery if the faults are over, a node stays dead or two voters have lost their disks, the promises
+  /// permit a wait and the status asks for it. Any other wait ends as the finding no-recovery, whatever the status
+  /// says.
   void supervise_recovery();
   [[nodiscard]] bool needs_forced_recovery() const;
+  /// Returns true if no fault lasts, the promises permit a wait, and a node's status names `command`.
+  [[nodiscard]] bool is_command_requested(std::string_view command) const;
+  [[nodiscard]] bool have_voters_lost_disks() const;
   /// Returns true if no node is ready, and two voters have failed together: they are dead, or have not been ready
   /// since their start or since an injected corruption cost them their table.
   [[nodiscard]] bool is_wait_permitted() const;
@@ -64,7 +77,9 @@ class Administrator final : public Observer {
   NodeMask draining_nodes_;
   /// The nodes that have been `ready` since they last failed.
   NodeMask once_ready_nodes_;
+  NodeMask hidden_volumes_;
   bool has_recovered_site_ = false;
+  bool has_restored_ = false;
 };
 
 }  // namespace seawall::simulation

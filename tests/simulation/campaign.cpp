@@ -23,12 +23,18 @@ void add_run(CampaignResult& campaign, uint64_t seed, const RunResult& run) {
   campaign.violating_run_count += has_violation(run.findings) ? 1 : 0;
   campaign.invalid_run_count += !has_violation(run.findings) && !run.ineffective_faults.empty() ? 1 : 0;
   for (const auto& [finding, count] : run.lost_packet_counts) campaign.lost_packet_counts[finding] += count;
+  campaign.restore_count += run.restore_count;
   campaign.establishment_count += run.establishment_count;
   campaign.simulated_duration += run.simulated_duration;
   campaign.recovery_duration_max = std::max(campaign.recovery_duration_max, run.recovery_duration);
 }
 
 }  // namespace
+
+Scenario make_campaign_scenario(const CampaignOptions& options, uint64_t seed) {
+  const Scenario scenario = generate_scenario(seed, options.pattern);
+  return options.is_extended ? extend_scenario(scenario, /*may_replace_faults=*/options.pattern.empty()) : scenario;
+}
 
 CampaignResult run_campaign(const CampaignOptions& options) {
   CampaignResult campaign;
@@ -39,7 +45,7 @@ CampaignResult run_campaign(const CampaignOptions& options) {
            !(options.stops_at_violation && campaign.violating_run_count > 0)) {
       const uint64_t seed = options.first_seed + campaign.run_count++;
       lock.unlock();
-      const Scenario scenario = generate_scenario(seed, options.pattern);
+      const Scenario scenario = make_campaign_scenario(options, seed);
       const RunResult run = Simulation(scenario).run_scenario();
       lock.lock();
       add_run(campaign, seed, run);
@@ -54,9 +60,9 @@ CampaignResult run_campaign(const CampaignOptions& options) {
 std::string format_campaign(const CampaignResult& result) {
   std::string text = fmt::format(
       "{} seeds: {} valid, {} invalid, {} with a violation; {:.1f} simulated hours, {} sessions established, "
-      "longest recovery {} ms\n",
+      "{} restores, longest recovery {} ms\n",
       result.run_count, result.run_count - result.invalid_run_count, result.invalid_run_count,
-      result.violating_run_count, result.simulated_duration / 1.0h, result.establishment_count,
+      result.violating_run_count, result.simulated_duration / 1.0h, result.establishment_count, result.restore_count,
       to_milliseconds(result.recovery_duration_max));
   for (const auto& [finding, seeds] : result.seeds) {
     const auto lost = result.lost_packet_counts.find(finding);

@@ -19,6 +19,8 @@ struct CampaignOptions {
   unsigned thread_count = 1;
   /// Starts no more seeds after the first violation.
   bool stops_at_violation = false;
+  /// See extend_scenario.
+  bool is_extended = false;
 };
 
 struct CampaignResult {
@@ -29,11 +31,13 @@ struct CampaignResult {
   /// The runs without a violation in which a fault had no effect.
   uint64_t invalid_run_count = 0;
   uint64_t violating_run_count = 0;
+  uint64_t restore_count = 0;
   uint64_t establishment_count = 0;
   Duration simulated_duration{};
   Duration recovery_duration_max{};
 };
 
+Scenario make_campaign_scenario(const CampaignOptions& options, uint64_t seed);
 /// Runs the scenarios of a range of seeds on several threads.
 CampaignResult run_campaign(const CampaignOptions& options);
 std::string format_campaign(const CampaignResult& result);

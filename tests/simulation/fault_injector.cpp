@@ -5,6 +5,9 @@
 namespace seawall::simulation {
 namespace {
 
+constexpr Duration kPostponementDelay = 100ms;
+constexpr int kPostponementCountMax = 150;
+
 bool is_link_fault(FaultKind kind) { return kind >= FaultKind::kPartition && kind <= FaultKind::kRandomLinks; }
 
 /// Returns the longest delay between a trigger and its fault.
@@ -22,7 +25,7 @@ void FaultInjector::start_faults() {
     ++pending_count_;
     world_.schedule_call(fault.start + 1ms, [this, &fault] {
       --pending_count_;
-      if (fault.trigger == Trigger::kNone) return apply_fault(fault);
+      if (fault.trigger == Trigger::kNone) return apply_fault(fault, 0);
       armed_faults_.push_back(fault);
       for (const Node& node : world_.nodes) {
         if (node.is_alive()) fences_.at(node.get_id()) = node.get_status().fence;
@@ -45,7 +48,12 @@ std::vector<Fault> FaultInjector::list_ineffective_faults() const {
 
 void FaultInjector::on_step() {
   if (armed_faults_.empty() || world_.get_time() % 4ms != 0ms) return;
-  if (world_.get_time() > window_end_) armed_faults_.clear();
+  if (world_.get_time() > window_end_) {
+    for (Fault fault : std::exchange(armed_faults_, {})) {
+      if (fault.target != Target::kNone) fault.target = Target::kPrimary;
+      if (world_.scenario.postpones_faults) schedule_fault(fault, 0ms);
+    }
+  }
   if (std::ranges::count(armed_faults_, Trigger::kFence, &Fault::trigger) == 0) return;
   for (const Node& node : world_.nodes) {
     if (!node.is_voter() || !node.is_alive()) continue;
@@ -87,19 +95,35 @@ void FaultInjector::fire_trigger(Trigger trigger, NodeId node, NodeId donor) {
     if (fault.trigger != trigger) return false;
     if (fault.target == Target::kTriggerNode) fault.nodes[node] = true;
     if (fault.target == Target::kDonor) fault.nodes[donor] = true;
-    ++pending_count_;
-    world_.schedule_call(Random(~fault.seed).draw_between(0ms, get_trigger_delay_max(trigger)), [this, fault] {
-      --pending_count_;
-      apply_fault(fault);
-    });
+    schedule_fault(fault, Random(~fault.seed).draw_between(0ms, get_trigger_delay_max(trigger)));
     return true;
   });
 }
 
-void FaultInjector::apply_fault(Fault fault) {
+void FaultInjector::schedule_fault(const Fault& fault, Duration delay, int postponement_count) {
+  ++pending_count_;
+  world_.schedule_call(delay, [this, fault, postponement_count] {
+    --pending_count_;
+    apply_fault(fault, postponement_count);
+  });
+}
+
+bool FaultInjector::is_applicable(const Fault& fault) const {
+  if (fault.kind == FaultKind::kRandomLinks || fault.kind >= FaultKind::kAddNode) return true;
+  const bool is_drain = fault.kind == FaultKind::kRollingRestart || fault.kind == FaultKind::kCancelledDrain;
+  const NodeMask running = world_.select_nodes(
+      [&](const Node& node) { return is_drain ? node.get_health() == replication::Health::kReady : node.is_alive(); });
+  if (is_link_fault(fault.kind) && (running & fault.peers & ~fault.nodes).none()) return false;
+  return (running & fault.nodes).any() || (fault.nodes.any() && fault.disk != DiskState::kIntact);
+}
+
+void FaultInjector::apply_fault(Fault fault, int postponement_count) {
   if (fault.target == Target::kPrimary) {
     fault.nodes |= world_.select_nodes(
         [](const Node& node) { return node.is_alive() && node.get_status().primary == node.get_id(); });
+  }
+  if (world_.scenario.postpones_faults && postponement_count < kPostponementCountMax && !is_applicable(fault)) {
+    return schedule_fault(fault, kPostponementDelay, postponement_count + 1);
   }
   fault.start = world_.get_time();
   world_.write_trace(-1, "fault: {}", format_fault(fault));
@@ -155,8 +179,14 @@ bool FaultInjector::apply_node_fault(const Fault& fault, Node& node, Random& ran
       return extend(node.replication_stalled_until);
     case FaultKind::kStallWorkers:
       return extend(node.workers_stalled_until);
-    case FaultKind::kCutRouterLink:
-      return extend(node.router_cut_until);
+    case FaultKind::kCutRouterLink: {
+      bool has_effect = false;
+      for_each_index(fault.routers, [&](size_t router) { has_effect |= extend(node.router_cut_until.at(router)); });
+      return has_effect;
+    }
+    case FaultKind::kHideVolume:
+      administrator_.hide_volume(node, fault.duration);
+      return true;
     case FaultKind::kFullDisk:
     case FaultKind::kSlowDisk:
       world_.fault_history.disk_fault_nodes[node.get_id()] = true;

@@ -30,7 +30,10 @@ class FaultInjector final : public Observer {
  private:
   /// `donor` matters only for Trigger::kSnapshotStart.
   void fire_trigger(Trigger trigger, NodeId node, NodeId donor = 0);
-  void apply_fault(Fault fault);
+  /// Returns true if `fault` has a node to affect.
+  [[nodiscard]] bool is_applicable(const Fault& fault) const;
+  void schedule_fault(const Fault& fault, Duration delay, int postponement_count = 0);
+  void apply_fault(Fault fault, int postponement_count);
   void apply_link_fault(const Fault& fault, Random& random);
   // These return true if the fault has changed anything.
   bool apply_node_fault(const Fault& fault, Node& node, Random& random);

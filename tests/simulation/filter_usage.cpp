@@ -21,37 +21,42 @@ std::optional<Finding> FilterUsage::classify_clock_stop(const Node& filter) cons
   if (!filter.has_unnoticed_clock_stop()) return std::nullopt;
   const Duration detection_end = filter.get_clock_stop_start() + world_.scenario.detection_time;
   // A filter without a router link gets no packet, except those on their way.
-  const bool is_undetected = world_.get_time() < std::max(detection_end, filter.router_cut_until);
+  const bool is_undetected = world_.get_time() < std::max(detection_end, filter.get_router_cut_end());
   return is_undetected ? Finding::kLimitUndetectedFailure : Finding::kExceptionStoppedClock;
 }
 
+FilterUsage::State FilterUsage::compute_state(const Node& filter, size_t router) const {
+  const Health signalled = router_.get_signalled_health(router, filter.get_id());
+  if (signalled == Health::kReady) return State::kReady;
+  if (!router_.get_nodes_in_use(router, true)[filter.get_id()]) return State::kUnused;
+  if (router_.get_known_health(router, filter.get_id()) == Health::kDegraded) {
+    const bool has_failed = signalled == Health::kDown || world_.get_time() < filter.router_cut_until.at(router);
+    return has_failed ? State::kFailed : State::kDegraded;
+  }
+  // Only a filter that could not signal the end of its lease is excused until the router reacts. With the default
+  // detection time the router reacts within the propagation bound, so a running filter has no excuse.
+  const bool was_silent = world_.get_time() <= filter.get_silence_end() + Router::kWithdrawalDelayMax;
+  const bool has_slow_detection = world_.scenario.detection_time > Scenario().detection_time;
+  const bool has_failed = !filter.has_served() || (was_silent && (has_slow_detection || !filter.are_workers_running()));
+  return has_failed ? State::kFailed : State::kReady;
+}
+
 void FilterUsage::on_step() {
-  const NodeMask in_use = router_.get_nodes_in_use(true);
   for (const Node& node : world_.nodes) {
     if (!node.is_filter()) continue;
     const size_t id = node.get_id();
     const Health known = router_.get_known_health(id);
-    const Health signalled = router_.get_signalled_health(id);
+    Health signalled = Health::kDown;
+    states_[id] = State::kUnused;
+    for (size_t router = 0; router < world_.scenario.router_count; ++router) {
+      signalled = std::max(signalled, router_.get_signalled_health(router, id));
+      states_[id] = std::max(states_[id], compute_state(node, router));
+    }
     if (known == Health::kDown) down_times_[id] = world_.get_time();
     if (node.get_stall_end() <= world_.get_time()) running_times_[id] = world_.get_time();
     if (world_.get_time() < node.get_clock_stop_end()) running_times_[id] += 1ms;
     if (known == Health::kDown && (signalled == Health::kDown || world_.get_time() > running_times_[id] + 250ms)) {
       unused_stall_ends_[id] = node.get_stall_end();
-    }
-    if (signalled == Health::kReady) {
-      states_[id] = State::kReady;
-    } else if (!in_use[id]) {
-      states_[id] = State::kUnused;
-    } else if (known == Health::kReady) {
-      // Only a filter that could not signal the end of its lease is excused until the router reacts. With the default
-      // detection time the router reacts within the propagation bound, so a running filter has no excuse.
-      const bool was_silent = world_.get_time() <= node.get_silence_end() + Router::kWithdrawalDelayMax;
-      const bool has_slow_detection = world_.scenario.detection_time > Scenario().detection_time;
-      const bool has_failed = !node.has_served() || (was_silent && (has_slow_detection || !node.are_workers_running()));
-      states_[id] = has_failed ? State::kFailed : State::kReady;
-    } else {
-      const bool has_failed = signalled == Health::kDown || world_.get_time() < node.router_cut_until;
-      states_[id] = has_failed ? State::kFailed : State::kDegraded;
     }
   }
 }

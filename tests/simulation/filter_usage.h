@@ -20,6 +20,7 @@ class FilterUsage final : public Observer {
 
   FilterUsage(World& world, const Router& router) : world_(world), router_(router) { world.add_observer(*this); }
 
+  /// Returns the highest state at any router.
   [[nodiscard]] State get_state(const Node& filter) const { return states_.at(filter.get_id()); }
   [[nodiscard]] bool takes_traffic(const Node& filter) const { return get_state(filter) >= State::kDegraded; }
   [[nodiscard]] Duration get_down_time(const Node& filter) const { return down_times_.at(filter.get_id()); }
@@ -33,10 +34,12 @@ class FilterUsage final : public Observer {
   void on_step() override;
 
  private:
+  [[nodiscard]] State compute_state(const Node& filter, size_t router) const;
+
   World& world_;
   const Router& router_;
   std::array<State, kNodeCapacity> states_{};
-  /// The last time at which the router had no BFD session with each filter.
+  /// The last time at which no router had a BFD session with each filter.
   std::array<Duration, kNodeCapacity> down_times_{};
   /// The last time at which each filter's replication thread ran, plus any later stop of its clock.
   std::array<Duration, kNodeCapacity> running_times_{};

@@ -58,11 +58,14 @@ void ForwardingChecker::on_event(const Node& node, const replication::Event& eve
 void ForwardingChecker::record_isolation(const Node& filter) {
   Isolation& isolation = isolations_.at(filter.get_id());
   if (!filter.is_loading()) isolation.load_start_time = world_.get_time();
-  if (router_.get_known_health(filter.get_id()) != Health::kDegraded) return;
-  const auto is_ready = [this](const Node& node) {
-    return usage_.get_state(node) == FilterUsage::State::kReady && world_.get_time() >= node.router_cut_until;
+  const auto has_no_ready_filter = [&](size_t router) {
+    return router_.get_known_health(router, filter.get_id()) == Health::kDegraded &&
+           std::ranges::none_of(world_.nodes, [&](const Node& node) {
+             return usage_.get_state(node) == FilterUsage::State::kReady &&
+                    world_.get_time() >= node.router_cut_until.at(router);
+           });
   };
-  if (std::ranges::any_of(world_.nodes, is_ready)) return;
+  if (!has_no_ready_filter(0) && !has_no_ready_filter(1)) return;
   SessionMask live;
   for (const Node& node : world_.nodes) live |= node.get_sample().live;
   for_each_index(live & ~filter.get_sample().visible, [&](size_t index) {
@@ -159,7 +162,7 @@ void ForwardingChecker::check_health() {
 
   for (const Node& node : world_.nodes) {
     if (!node.is_filter() || !node.is_alive() || (has_new_fault && faults.targeted_nodes[node.get_id()])) continue;
-    if (router_.get_signalled_health(node.get_id()) == Health::kReady) continue;
+    if (router_.get_signalled_health(0, node.get_id()) == Health::kReady) continue;
     world_.report_finding(Finding::kNeedlessWithdrawal, "filter {} is not ready{}", node.get_id(),
                           world_.format_cluster());
   }

@@ -5,7 +5,6 @@
 
 #include "tests/simulation/campaign.h"
 #include "tests/simulation/fault_patterns.h"
-#include "tests/simulation/scenario_generator.h"
 #include "tests/simulation/simulation.h"
 
 namespace seawall::simulation {
@@ -19,8 +18,8 @@ struct ReplayOptions {
 };
 
 /// Prints the scenario, the trace and the findings of `seed`. Returns true if it has a violation.
-bool replay_seed(uint64_t seed, const std::string& pattern, const ReplayOptions& options) {
-  Scenario scenario = generate_scenario(seed, pattern);
+bool replay_seed(uint64_t seed, const CampaignOptions& campaign, const ReplayOptions& options) {
+  Scenario scenario = make_campaign_scenario(campaign, seed);
   if (options.minimizes) {
     const Findings findings = Simulation(scenario).run_scenario().findings;
     if (!findings.empty()) scenario = minimize_faults(scenario, findings.begin()->first);
@@ -38,7 +37,7 @@ bool replay_seed(uint64_t seed, const std::string& pattern, const ReplayOptions&
 
 int run_command_line(int argument_count, char** arguments) {
   CLI::App app("Runs Seawall's replication code under seeded faults. Exits 1 if any seed violates a promise.");
-  CampaignOptions campaign{.thread_count = std::max(1U, std::thread::hardware_concurrency())};
+  CampaignOptions campaign{.thread_count = std::max(1U, std::thread::hardware_concurrency()), .is_extended = true};
   ReplayOptions replay;
   app.add_option("--first-seed", campaign.first_seed, "The first seed of the range")->capture_default_str();
   app.add_option("--seeds", campaign.seed_count, "The number of valid runs")->capture_default_str();
@@ -46,6 +45,7 @@ int run_command_line(int argument_count, char** arguments) {
       ->check(CLI::IsMember(list_fault_patterns()));
   app.add_option("--threads", campaign.thread_count, "The number of threads")->check(CLI::PositiveNumber);
   app.add_flag("--stop-at-violation", campaign.stops_at_violation, "Start no more seeds after a violation");
+  app.add_flag("!--basic", campaign.is_extended, "One router, no planned restore and no postponed fault");
   auto* seeds = app.add_option("--replay", replay.seeds, "Print the scenario and the findings of these seeds");
   app.add_flag("--minimize", replay.minimizes, "First remove the faults that the finding does not need")->needs(seeds);
   app.add_flag("--trace", replay.traces, "Print every event")->needs(seeds);
@@ -57,7 +57,7 @@ int run_command_line(int argument_count, char** arguments) {
   }
 
   bool has_failed = false;
-  for (const uint64_t seed : replay.seeds) has_failed |= replay_seed(seed, campaign.pattern, replay);
+  for (const uint64_t seed : replay.seeds) has_failed |= replay_seed(seed, campaign, replay);
   if (replay.seeds.empty()) {
     const CampaignResult result = run_campaign(campaign);
     fmt::print("{}", format_campaign(result));

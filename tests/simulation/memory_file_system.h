@@ -17,6 +17,8 @@ class MemoryFileSystem final : public storage::FileSystem {
   struct File {
     Bytes content;
     size_t synced_size = 0;
+
+    bool operator==(const File&) const = default;
   };
 
   [[nodiscard]] std::vector<std::string> list_files() const override {

@@ -21,7 +21,7 @@ constexpr Duration kSampleInterval = 200ms;
 }  // namespace
 
 Node::Node(World& world, NodeId id, Random random)
-    : world_(world), id_(id), plan_(world.scenario.nodes.at(id)), random_(random) {}
+    : disk(world.scenario.restore_count), world_(world), id_(id), plan_(world.scenario.nodes.at(id)), random_(random) {}
 
 void Node::start_process() {
   world_.write_trace(id_, "starts");
@@ -55,16 +55,20 @@ void Node::start_process() {
 replication::ReplicaOptions Node::make_replica_options(const NodeDisk::Stores& stores) const {
   const Scenario& scenario = world_.scenario;
   const std::optional<replication::Roster> stored_roster = storage::load_roster(stores.directory);
-  return {.id = id_,
-          .roster = stored_roster && stored_roster->find_node(id_) != nullptr ? *stored_roster : world_.make_roster(),
-          .max_sessions = world_.scenario.get_max_sessions(),
-          .ring_bytes_max = scenario.ring_bytes,
-          .chunk_bytes = scenario.chunk_bytes,
-          .image_log_bytes_min = scenario.image_log_bytes,
-          .first_tick = scenario.first_tick,
-          .stored_rules = stores.rules.load_rules(),
-          .initial_rules = replication::RuleSet{.id = {.version = 1},
-                                                .content = RuleContent{.timeouts = scenario.timeouts}.encode()}};
+  return {
+      .id = id_,
+      .roster = stored_roster && stored_roster->find_node(id_) != nullptr ? *stored_roster : world_.make_roster(),
+      .max_sessions = world_.scenario.get_max_sessions(),
+      .ring_bytes_max = scenario.ring_bytes,
+      .chunk_bytes = scenario.chunk_bytes,
+      .image_log_bytes_min = scenario.image_log_bytes,
+      .first_tick = scenario.first_tick,
+      .stored_rules = stores.rules.load_rules(),
+      .initial_rules =
+          replication::RuleSet{
+              .id = {.version = 1},
+              .content = RuleContent{.serial = scenario.get_first_serial(), .timeouts = scenario.timeouts}.encode()},
+      .bootstrap_deadline = has_bootstrap_permit ? Instant::max() : Instant::min()};
 }
 
 void Node::stop_process(bool loses_power) {
@@ -181,15 +185,16 @@ void Node::set_routing(const replication::Routing& routing) {
   post_call([routing](Replica& replica, Instant now) { replica.on_routing_changed(routing, now); });
 }
 
-void Node::record_session_failure(Health health) {
+void Node::record_session_failure(size_t router, Health health) {
   if (!process_) return;
-  process_->usable_failure_time = read_local_clock();
-  if (health == Health::kReady) process_->ready_failure_time = read_local_clock();
+  RouterSessions& sessions = process_->router_sessions.at(router);
+  sessions.usable_failure_time = read_local_clock();
+  if (health == Health::kReady) sessions.ready_failure_time = read_local_clock();
   is_clock_stop_noticed_ |= health == Health::kReady && world_.get_time() <= clock_stopped_until_;
 }
 
-void Node::record_session_state(Health health) {
-  if (process_) process_->session_health = health;
+void Node::record_session_state(size_t router, Health health) {
+  if (process_) process_->router_sessions.at(router).health = health;
 }
 
 void Node::pause_process(Duration end, bool stops_clock) {
@@ -224,13 +229,17 @@ bool Node::are_workers_running() const {
   return process_ && world_.get_time() >= std::max(paused_until_, workers_stalled_until);
 }
 
-Health Node::get_health() const {
+Health Node::get_health(size_t router) const {
   if (!are_workers_running()) return Health::kDown;
+  const RouterSessions& sessions = process_->router_sessions.at(router);
   const Health health = process_->lease.get_health(read_local_clock());
-  const Instant failure_time = health == Health::kReady ? process_->ready_failure_time : process_->usable_failure_time;
-  const bool is_held =
-      health > process_->session_health && !process_->lease.is_accurate_after(failure_time, read_local_clock());
-  return is_held ? process_->session_health : health;
+  const Instant failure_time = health == Health::kReady ? sessions.ready_failure_time : sessions.usable_failure_time;
+  const bool is_held = health > sessions.health && !process_->lease.is_accurate_after(failure_time, read_local_clock());
+  return is_held ? sessions.health : health;
+}
+
+Health Node::get_health() const {
+  return world_.scenario.router_count == 1 ? get_health(0) : std::max(get_health(0), get_health(1));
 }
 
 bool Node::is_loading() const {

@@ -37,9 +37,9 @@ class Node final : private replication::Environment {
   /// Reports the state of the ready address's BFD session to the replica if it has changed.
   void set_routing(const replication::Routing& routing);
   /// The BFD sessions for `health` and below are down although the node has not withdrawn.
-  void record_session_failure(replication::Health health);
+  void record_session_failure(size_t router, replication::Health health);
   /// The BFD sessions for `health` and below are up. The others come up only while the lease permits it.
-  void record_session_state(replication::Health health);
+  void record_session_state(size_t router, replication::Health health);
   void pause_process(Duration end, bool stops_clock);
   /// Raises the active_until of live session `index` without the replica's knowledge.
   void corrupt_entry(size_t index);
@@ -66,7 +66,9 @@ class Node final : private replication::Environment {
   /// The sessions whose addresses were damaged since the table was last loaded.
   [[nodiscard]] SessionMask get_damaged_sessions() const { return process_ ? process_->damaged_sessions : 0; }
   [[nodiscard]] bool knows_peer(NodeId peer) const { return process_ && process_->known_nodes[peer]; }
-  /// The health that BFD signals.
+  /// The health that BFD signals to `router`.
+  [[nodiscard]] replication::Health get_health(size_t router) const;
+  /// The best of those.
   [[nodiscard]] replication::Health get_health() const;
   /// Requires is_alive.
   [[nodiscard]] replication::Status get_status() const { return process_->replica->get_status(read_local_clock()); }
@@ -80,9 +82,10 @@ class Node final : private replication::Environment {
   [[nodiscard]] bool has_unnoticed_clock_stop() const;
   [[nodiscard]] Duration get_clock_stop_end() const { return clock_stopped_until_; }
   [[nodiscard]] Duration get_clock_stop_start() const { return clock_stop_start_; }
+  [[nodiscard]] Duration get_router_cut_end() const { return std::ranges::max(router_cut_until); }
   /// The time at which the last fault that silences BFD ends.
   [[nodiscard]] Duration get_silence_end() const {
-    return std::max({paused_until_, workers_stalled_until, router_cut_until});
+    return std::max({paused_until_, workers_stalled_until, get_router_cut_end()});
   }
   /// The time at which the last pause or stall of the replication thread ends.
   [[nodiscard]] Duration get_stall_end() const { return std::max(paused_until_, replication_stalled_until); }
@@ -91,7 +94,9 @@ class Node final : private replication::Environment {
   RetainedMemory memory;
   Duration replication_stalled_until{};
   Duration workers_stalled_until{};
-  Duration router_cut_until{};
+  std::array<Duration, kRouterCapacity> router_cut_until{};
+  /// It lies among the secrets, so no disk fault affects it.
+  bool has_bootstrap_permit = true;
   /// A drain has stopped the workers.
   bool are_workers_stopped = false;
 
@@ -100,6 +105,13 @@ class Node final : private replication::Environment {
   struct HeldPacket {
     size_t index;
     ObserverMode mode;
+  };
+
+  /// The two BFD sessions with one router.
+  struct RouterSessions {
+    Instant usable_failure_time = Instant::min();
+    Instant ready_failure_time = Instant::min();
+    replication::Health health = replication::Health::kDown;
   };
 
   struct Process {
@@ -119,9 +131,7 @@ class Node final : private replication::Environment {
     Duration repeated_request_time = -kForever;
     NodeId donor = 0;
     SessionMask damaged_sessions;
-    Instant usable_failure_time = Instant::min();
-    Instant ready_failure_time = Instant::min();
-    replication::Health session_health = replication::Health::kDown;
+    std::array<RouterSessions, kRouterCapacity> router_sessions;
     uint64_t running_rule_version = 0;
     Instant last_packet_time = Instant::min();
     Instant timer_deadline = Instant::min();

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "storage/ownership_check.h"
+
 namespace seawall::simulation {
 namespace {
 
@@ -9,11 +11,12 @@ constexpr size_t kSyncsPerBackup = 3;
 
 }  // namespace
 
-NodeDisk::Stores::Stores(storage::FileSystem& file_system, storage::ImageStore::FailureHandler on_image_failed)
-    : directory(file_system, kClusterId, [](const std::string&) {}), images(directory, std::move(on_image_failed)) {}
+NodeDisk::Stores::Stores(storage::FileSystem& file_system, uint64_t cluster_id,
+                         storage::ImageStore::FailureHandler on_image_failed)
+    : directory(file_system, cluster_id, [](const std::string&) {}), images(directory, std::move(on_image_failed)) {}
 
 NodeDisk::Stores& NodeDisk::open_stores(storage::ImageStore::FailureHandler on_image_failed) {
-  stores_ = std::make_unique<Stores>(files_, std::move(on_image_failed));
+  stores_ = std::make_unique<Stores>(files_, cluster_id_, std::move(on_image_failed));
   stores_->directory.remove_partial_files();
   return *stores_;
 }
@@ -51,11 +54,19 @@ void NodeDisk::replace_content(DiskState state, Random& random) {
   if (state == DiskState::kOld) files_ = backups_[0];
   if (state == DiskState::kEmpty) files_ = {};
   if (state == DiskState::kDamaged) files_.damage_files(random);
+  if (state != DiskState::kForeign) return;
+  files_ = foreign_files;
+  try {
+    storage::require_own_files(files_, cluster_id_);
+  } catch (const storage::ForeignFileError&) {
+    SEAWALL_ASSERT(files_.files == foreign_files.files);
+    files_ = {};
+  }
 }
 
 uint64_t NodeDisk::read_rule_version() const {
   MemoryFileSystem copy = files_;
-  const auto rule_set = Stores(copy, nullptr).rules.load_rules();
+  const auto rule_set = Stores(copy, cluster_id_, nullptr).rules.load_rules();
   return rule_set ? rule_set->id.version : 0;
 }
 

@@ -18,12 +18,14 @@ class NodeDisk {
 
   /// The storage objects of one process.
   struct Stores {
-    Stores(storage::FileSystem& file_system, storage::ImageStore::FailureHandler on_image_failed);
+    Stores(storage::FileSystem& file_system, uint64_t cluster_id, storage::ImageStore::FailureHandler on_image_failed);
 
     storage::DataDirectory directory;
     storage::RuleStore rules{directory};
     storage::ImageStore images;
   };
+
+  explicit NodeDisk(uint64_t restore_count = 0) : cluster_id_(kClusterId + restore_count) {}
 
   /// Starts a process's use of the disk.
   Stores& open_stores(storage::ImageStore::FailureHandler on_image_failed);
@@ -37,15 +39,21 @@ class NodeDisk {
 
   MemoryFileSystem& get_files() { return files_; }
   void lose_power(Random& random) { files_.lose_power(random); }
+  /// The operator empties a disk that the node refuses. Asserts that the refusal has left it unchanged.
   void replace_content(DiskState state, Random& random);
+  /// Unmounts the data volume, or mounts it again.
+  void exchange_volume() { std::swap(files_, unmounted_files_); }
   /// Returns the version of the rule set that a process would load now, or 0.
   [[nodiscard]] uint64_t read_rule_version() const;
 
+  MemoryFileSystem foreign_files;
   Duration full_until{};
   Duration stalled_until{};
 
  private:
+  uint64_t cluster_id_;
   MemoryFileSystem files_;
+  MemoryFileSystem unmounted_files_;
   /// Copies of the disk from the last two backup times, the older one first.
   std::array<MemoryFileSystem, 2> backups_;
   std::unique_ptr<Stores> stores_;

@@ -64,6 +64,7 @@ void Node::store_rules(const RuleSet& rule_set) {
 void Node::activate_rules(const RuleSet& rule_set) {
   world_.write_trace(id_, "runs rule version {} of push {}", rule_set.id.version, RuleContent::decode(rule_set).serial);
   process_->running_rule_version = rule_set.id.version;
+  has_bootstrap_permit = false;
   world_.notify_observers(&Observer::on_rules_running, *this, rule_set);
   disk.enqueue_write(0, [rule_set](NodeDisk::Stores& stores) { stores.rules.add_to_history(rule_set); });
   acknowledge_rules(rule_set.id);

@@ -4,13 +4,13 @@ namespace seawall::simulation {
 
 using replication::Health;
 
-NodeMask Router::get_nodes_in_use(bool selects_filters) const {
+NodeMask Router::get_nodes_in_use(size_t router, bool selects_filters) const {
   NodeMask ready;
   NodeMask degraded;
   for (const Node& node : world_.nodes) {
     if (node.is_filter() != selects_filters) continue;
-    ready[node.get_id()] = get_known_health(node.get_id()) == Health::kReady;
-    degraded[node.get_id()] = get_known_health(node.get_id()) == Health::kDegraded;
+    ready[node.get_id()] = get_known_health(router, node.get_id()) == Health::kReady;
+    degraded[node.get_id()] = get_known_health(router, node.get_id()) == Health::kDegraded;
   }
   return ready.any() ? ready : degraded;
 }
@@ -28,39 +28,46 @@ std::optional<size_t> Router::select_node(NodeMask candidates, size_t session_in
 }
 
 void Router::on_step() {
-  const Duration now = world_.get_time();
   for (Node& node : world_.nodes) {
-    Path& path = paths_[node.get_id()];
-    // A paused node learns of the failure when it resumes.
-    if (path.failed_health != Health::kDown) node.record_session_failure(path.failed_health);
-    if (!node.is_alive() || node.are_workers_running()) path.failed_health = Health::kDown;
-    node.record_session_state(path.is_stale ? Health::kDown : path.known_health);
-    path.signalled_health = node.get_health();
-    const Health health = now < node.router_cut_until ? Health::kDown : path.signalled_health;
-    if (!node.is_alive() || path.known_health != Health::kReady) path.is_stale = path.known_health == Health::kReady;
-    const Health agreed_health = std::min(path.known_health, health);
-    node.set_routing({.listed_routers = 1,
-                      .ready_routers = agreed_health == Health::kReady ? 1U : 0U,
-                      .usable_routers = agreed_health != Health::kDown ? 1U : 0U,
-                      .detection_time = world_.scenario.detection_time,
-                      .may_have_stale_session = path.is_stale});
-    // A running node signals a withdrawal at once. Only its silence takes the detection time to notice.
-    const bool is_silent = now < node.router_cut_until || !node.are_workers_running() || path.is_stale;
-    const Duration withdrawal_delay_max = is_silent ? world_.scenario.detection_time + 30ms : kWithdrawalDelayMax;
-    const Duration delay_max = health < path.known_health ? withdrawal_delay_max : 20ms;
-    if (health == path.known_health) {
-      path.detection_time = kForever;
-      path.is_stale = false;
-    } else if (path.detection_time > now + delay_max) {
-      path.detection_time = now + random_.draw_between(1ms, delay_max);
-    } else if (now >= path.detection_time) {
-      if (health == Health::kDown && (now < node.router_cut_until || !node.are_workers_running())) {
-        path.failed_health = path.known_health;
-      }
-      path.known_health = health;
-      path.detection_time = kForever;
-      world_.write_trace(node.get_id(), "is {} at the router", to_string(health));
+    replication::Routing routing{.detection_time = world_.scenario.detection_time, .may_have_stale_session = false};
+    for (size_t router = 0; router < world_.scenario.router_count; ++router) advance_path(node, router, routing);
+    node.set_routing(routing);
+  }
+}
+
+void Router::advance_path(Node& node, size_t router, replication::Routing& routing) {
+  const Duration now = world_.get_time();
+  const bool is_cut = now < node.router_cut_until.at(router);
+  Path& path = paths_[node.get_id()][router];
+  // A paused node learns of the failure when it resumes.
+  if (path.failed_health != Health::kDown) node.record_session_failure(router, path.failed_health);
+  if (!node.is_alive() || node.are_workers_running()) path.failed_health = Health::kDown;
+  node.record_session_state(router, path.is_stale ? Health::kDown : path.known_health);
+  path.signalled_health = node.get_health(router);
+  const Health health = is_cut ? Health::kDown : path.signalled_health;
+  if (!node.is_alive() || path.known_health != Health::kReady) path.is_stale = path.known_health == Health::kReady;
+  const Health agreed_health = std::min(path.known_health, health);
+  const replication::RouterSet bit = replication::RouterSet{1} << router;
+  routing.listed_routers |= bit;
+  routing.ready_routers |= agreed_health == Health::kReady ? bit : 0;
+  routing.usable_routers |= agreed_health != Health::kDown ? bit : 0;
+  routing.may_have_stale_session |= path.is_stale;
+  // A running node signals a withdrawal at once. Only its silence takes the detection time to notice.
+  const bool is_silent = is_cut || !node.are_workers_running() || path.is_stale;
+  const Duration withdrawal_delay_max = is_silent ? world_.scenario.detection_time + 30ms : kWithdrawalDelayMax;
+  const Duration delay_max = health < path.known_health ? withdrawal_delay_max : 20ms;
+  if (health == path.known_health) {
+    path.detection_time = kForever;
+    path.is_stale = false;
+  } else if (path.detection_time > now + delay_max) {
+    path.detection_time = now + random_.draw_between(1ms, delay_max);
+  } else if (now >= path.detection_time) {
+    if (health == Health::kDown && (is_cut || !node.are_workers_running())) {
+      path.failed_health = path.known_health;
     }
+    path.known_health = health;
+    path.detection_time = kForever;
+    world_.write_trace(node.get_id(), "is {} at router {}", to_string(health), router);
   }
 }
 

@@ -7,7 +7,7 @@
 
 namespace seawall::simulation {
 
-/// The router and the mirror: they follow each node's health after a BFD delay and hash flows over the best nodes.
+/// The routers and their mirrors: they follow each node's health after a BFD delay and hash flows over the best nodes.
 class Router final : public Observer {
  public:
   /// A signalled withdrawal takes effect within this time, even if its first packets are lost.
@@ -15,13 +15,21 @@ class Router final : public Observer {
 
   explicit Router(World& world) : world_(world), random_(world.split_random()) { world.add_observer(*this); }
 
-  /// Returns the filters, or the trackers, that get traffic: the ready ones, or else the degraded ones.
-  [[nodiscard]] NodeMask get_nodes_in_use(bool selects_filters) const;
+  /// Returns the filters, or the trackers, that get traffic from `router`: the ready ones, or else the degraded ones.
+  [[nodiscard]] NodeMask get_nodes_in_use(size_t router, bool selects_filters) const;
   /// Returns the node of `candidates` that gets session `session_index`.
   [[nodiscard]] static std::optional<size_t> select_node(NodeMask candidates, size_t session_index);
-  [[nodiscard]] replication::Health get_known_health(size_t id) const { return paths_.at(id).known_health; }
+  [[nodiscard]] replication::Health get_known_health(size_t router, size_t id) const {
+    return paths_.at(id).at(router).known_health;
+  }
+  /// The best at any router.
+  [[nodiscard]] replication::Health get_known_health(size_t id) const {
+    return std::ranges::max(paths_.at(id), {}, &Path::known_health).known_health;
+  }
   /// The health that the node signalled in the last step.
-  [[nodiscard]] replication::Health get_signalled_health(size_t id) const { return paths_.at(id).signalled_health; }
+  [[nodiscard]] replication::Health get_signalled_health(size_t router, size_t id) const {
+    return paths_.at(id).at(router).signalled_health;
+  }
 
   void on_step() override;
 
@@ -36,9 +44,12 @@ class Router final : public Observer {
     bool is_stale = false;
   };
 
+  /// Adds the node's view of its sessions with `router` to `routing`.
+  void advance_path(Node& node, size_t router, replication::Routing& routing);
+
   World& world_;
   Random random_;
-  std::array<Path, kNodeCapacity> paths_{};
+  std::array<std::array<Path, kRouterCapacity>, kNodeCapacity> paths_{};
 };
 
 }  // namespace seawall::simulation

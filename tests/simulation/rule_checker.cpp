@@ -65,6 +65,10 @@ void RuleChecker::on_rules_running(const Node& node, const replication::RuleSet&
     world_.report_finding(Finding::kRuleResult, "node {} runs push {}, which was invalid or refused", node.get_id(),
                           content.serial);
   }
+  if (content.serial < world_.scenario.get_first_serial()) {
+    world_.report_finding(Finding::kForeignRules, "node {} runs push {} from before the restore", node.get_id(),
+                          content.serial);
+  }
   VersionRecord& record = versions_[version];
   if (record.serial.value_or(content.serial) != content.serial) {
     world_.report_finding(find_known_limit(version).value_or(Finding::kRuleConflict),

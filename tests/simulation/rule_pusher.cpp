@@ -24,7 +24,7 @@ void RulePusher::push_rules(bool is_final) {
   replication::RulePush push{.version = std::max<uint64_t>(2, shown_version + (is_stale ? 0 : 1))};
   if (!is_final && random_.draw_percent(20)) push.expected_version = shown_version;
 
-  RuleContent content{.serial = ++push_count_,
+  RuleContent content{.serial = world_.scenario.get_first_serial() + ++push_count_,
                       .is_valid = is_final || random_.draw_percent(92) ? 1U : 0U,
                       .timeouts = world_.scenario.timeouts};
   if (world_.scenario.changes_timeouts) {

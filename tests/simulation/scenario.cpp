@@ -8,12 +8,12 @@ namespace seawall::simulation {
 namespace {
 
 constexpr std::array kFaultNames = {
-    "kill",          "power-loss",    "pause",           "pause-with-clock", "stall-replication",
-    "stall-workers", "partition",     "one-way",         "stall-links",      "slow-links",
-    "lossy-links",   "random-links",  "cut-router",      "full-disk",        "slow-disk",
-    "corrupt-table", "flip-bits",     "rolling-restart", "cancelled-drain",  "add-node",
-    "remove-node",   "force-recovery"};
-constexpr std::array kDiskNames = {"", " old-disk", " empty-disk", " damaged-disk"};
+    "kill",          "power-loss",     "pause",           "pause-with-clock", "stall-replication",
+    "stall-workers", "partition",      "one-way",         "stall-links",      "slow-links",
+    "lossy-links",   "random-links",   "cut-router",      "full-disk",        "slow-disk",
+    "corrupt-table", "flip-bits",      "rolling-restart", "cancelled-drain",  "add-node",
+    "remove-node",   "force-recovery", "hide-volume"};
+constexpr std::array kDiskNames = {"", " old-disk", " empty-disk", " damaged-disk", " foreign-disk"};
 constexpr std::array kTriggerNames = {"", " at-fence", " at-view", " at-snapshot", " at-activation", " at-witness"};
 constexpr std::array kTargetNames = {"", "+primary", "+trigger-node", "+donor"};
 constexpr std::array kKindNames = {"voter", "tracker", "filter"};
@@ -50,11 +50,12 @@ std::string format_nodes(NodeMask nodes) {
 }
 
 std::string format_fault(const Fault& fault) {
-  return fmt::format("{} {}{}{} start={} duration={}{}{}", kFaultNames.at(size_t(fault.kind)),
+  return fmt::format("{} {}{}{} start={} duration={}{}{}{}", kFaultNames.at(size_t(fault.kind)),
                      format_nodes(fault.nodes), kTargetNames.at(size_t(fault.target)),
                      fault.peers.all() ? "" : "|" + format_nodes(fault.peers), to_milliseconds(fault.start),
                      fault.duration == kForever ? "forever" : std::to_string(to_milliseconds(fault.duration)),
-                     kDiskNames.at(size_t(fault.disk)), kTriggerNames.at(size_t(fault.trigger)));
+                     kDiskNames.at(size_t(fault.disk)), kTriggerNames.at(size_t(fault.trigger)),
+                     fault.routers.all() ? "" : " routers=" + fault.routers.to_string());
 }
 
 std::string format_scenario(const Scenario& scenario) {
@@ -66,11 +67,11 @@ std::string format_scenario(const Scenario& scenario) {
   }
   text += fmt::format(
       "\n  timeouts={},{} changes_timeouts={:d} pressure={:d} skips_warm_up={:d} mirror_loss={}% adopts={:d} "
-      "link_delay={} bulk_delay={} ring={} chunk={} warm={:d}\n",
+      "link_delay={} bulk_delay={} ring={} chunk={} warm={:d} routers={} restores={:d}\n",
       to_milliseconds(scenario.timeouts[0]), to_milliseconds(scenario.timeouts[1]), scenario.changes_timeouts,
       scenario.has_pressure, scenario.skips_warm_up, scenario.mirror_loss_percent, scenario.adopts_sessions,
       to_milliseconds(scenario.link_delay_max), to_milliseconds(scenario.bulk_message_duration), scenario.ring_bytes,
-      scenario.chunk_bytes, scenario.retains_memory);
+      scenario.chunk_bytes, scenario.retains_memory, scenario.router_count, scenario.ends_with_restore);
   for (const Fault& fault : scenario.faults) text += "  " + format_fault(fault) + "\n";
   return text;
 }

@@ -22,9 +22,11 @@ inline constexpr size_t kSessionCount = 64;
 inline constexpr size_t kProbeCount = 2;
 inline constexpr size_t kUsedClassCount = 2;
 inline constexpr size_t kNodeCapacity = 12;
+inline constexpr size_t kRouterCapacity = 2;
 inline constexpr Duration kForever = 1000h;
 
 using NodeMask = std::bitset<kNodeCapacity>;
+using RouterMask = std::bitset<kRouterCapacity>;
 using SessionMask = std::bitset<kSessionCount>;
 using Timeouts = std::array<Duration, kUsedClassCount>;
 
@@ -48,7 +50,7 @@ enum class FaultKind : uint8_t {
   kSlowLinks,
   kLossyLinks,
   kRandomLinks,    ///< A random set of directed links is cut.
-  kCutRouterLink,  ///< The router loses BFD to `nodes` and sends them nothing.
+  kCutRouterLink,  ///< The `routers` lose BFD to `nodes` and send them nothing.
   kFullDisk,
   kSlowDisk,
   kCorruptTable,    ///< One entry changes in memory.
@@ -58,10 +60,11 @@ enum class FaultKind : uint8_t {
   kAddNode,
   kRemoveNode,  ///< The node is killed, then removed from the roster.
   kForceRecovery,
+  kHideVolume,  ///< After a power loss the node runs without its data directory, which returns when the fault ends.
 };
 
-/// What a killed node finds when it restarts.
-enum class DiskState : uint8_t { kIntact, kOld, kEmpty, kDamaged };
+/// What a killed node finds when it restarts. A foreign disk is the one that it had before the last restore.
+enum class DiskState : uint8_t { kIntact, kOld, kEmpty, kDamaged, kForeign };
 
 /// A fault with a trigger starts shortly after the first such event at or after its start time.
 enum class Trigger : uint8_t { kNone, kFence, kViewStart, kSnapshotStart, kRuleActivation, kSoleWitness };
@@ -81,6 +84,7 @@ struct Fault {
   Target target = Target::kNone;
   /// Seeds the fault's remaining parameters, so that removing another fault does not change them.
   uint64_t seed = 0;
+  RouterMask routers = ~RouterMask();
 };
 
 struct NodePlan {
@@ -111,6 +115,13 @@ struct Scenario {
   std::vector<Fault> faults;
   std::vector<SessionPlan> sessions;
   bool skips_warm_up = false;
+  size_t router_count = 1;
+  /// A fault waits until its nodes run, and starts without a trigger that does not occur, instead of having no effect.
+  bool postpones_faults = false;
+  /// After the faults, the operator restores the site even if it could recover.
+  bool ends_with_restore = false;
+  /// The restores that precede this run. Each has changed the cluster id.
+  uint64_t restore_count = 0;
   /// How long sessions keep sending after the cluster has recovered.
   Duration steady_duration = 500ms;
 
@@ -145,6 +156,8 @@ struct Scenario {
   [[nodiscard]] size_t get_max_sessions() const {
     return has_pressure ? 20 : 2 * kSessionCount + background_session_count * 11 / 10;
   }
+  /// Every push after a restore has a higher serial than those before.
+  [[nodiscard]] uint64_t get_first_serial() const { return restore_count * 1'000'000; }
   /// Returns the nodes of `kind` in the first roster.
   [[nodiscard]] NodeMask get_nodes(replication::NodeKind kind) const;
   [[nodiscard]] NodeMask get_nodes() const;

@@ -67,7 +67,82 @@ SessionPlan draw_session(const Scenario& scenario, size_t index, Random& random)
   return plan;
 }
 
+/// The site restarts without the voters' volumes. They return one at a time, and the first may be outdated.
+void add_missing_volumes(Scenario& scenario, Random& random) {
+  const Duration start = random.draw_between(4s, 6s);
+  NodeMask voters = scenario.get_nodes(NodeKind::kVoter);
+  const NodeMask others = scenario.get_nodes() & ~voters;
+  scenario.faults.push_back({random.draw_one({FaultKind::kPowerLoss, FaultKind::kHideVolume}), start,
+                             random.draw_between(300ms, 1s), others});
+  for (Duration duration = 2s; voters.any(); duration += random.draw_between(100ms, 1500ms)) {
+    const NodeMask voter = draw_node(voters, random);
+    if (voters.count() == 3 && random.draw_percent(60)) {
+      scenario.faults.push_back({FaultKind::kKill, 500ms, start - 500ms, voter});
+    }
+    scenario.faults.push_back({FaultKind::kHideVolume, start, duration, voter});
+    voters &= ~voter;
+  }
+}
+
+/// Gives a fault nodes if it has none, and a link fault a second side.
+void correct_nodes(const Scenario& scenario, Fault& fault, Random& random) {
+  const bool is_link_fault = fault.kind >= FaultKind::kPartition && fault.kind < FaultKind::kRandomLinks;
+  if (fault.target != Target::kNone || fault.kind == FaultKind::kRandomLinks || fault.kind >= FaultKind::kAddNode)
+    return;
+  if (fault.nodes.none() || (is_link_fault && (scenario.get_nodes() & ~fault.nodes).none())) {
+    fault.nodes = draw_node(scenario.get_nodes(), random);
+  }
+}
+
 }  // namespace
+
+Scenario extend_scenario(Scenario scenario, bool may_replace_faults) {
+  Random random = Random(~scenario.seed ^ 0x3333'3333'3333'3333).split_stream();
+  if (may_replace_faults && scenario.pattern == "random" && random.draw_percent(6)) {
+    scenario.pattern = "missing-volumes";
+    scenario.skips_warm_up = false;
+    scenario.faults.clear();
+    scenario.sessions.clear();
+    add_missing_volumes(scenario, random);
+    complete_scenario(scenario, random);
+  }
+  scenario.postpones_faults = true;
+  scenario.ends_with_restore = may_replace_faults && random.draw_percent(4);
+  scenario.router_count = random.draw_percent(40) ? 2 : 1;
+  if (scenario.router_count == 2 && !scenario.establishment_delay_max) {
+    for (int64_t count = random.draw_between(0, 2); count > 0; --count) {
+      scenario.faults.push_back({.kind = FaultKind::kCutRouterLink,
+                                 .start = random.draw_between(500ms, scenario.get_fault_window()),
+                                 .duration = random.draw_between(100ms, random.draw_one<Duration>({1s, 8s})),
+                                 .nodes = draw_subset(scenario.get_nodes(), random),
+                                 .seed = random.draw_bits(),
+                                 .routers = RouterMask().set(random.draw_index(2))});
+    }
+  }
+  for (Fault& fault : scenario.faults) correct_nodes(scenario, fault, random);
+  return scenario;
+}
+
+Scenario make_restored_scenario(const Scenario& previous, NodeMask nodes) {
+  Scenario scenario = previous;
+  Random random = Random(previous.seed + ++scenario.restore_count).split_stream();
+  for (size_t id = 0; id < scenario.nodes.size(); ++id) scenario.nodes[id].is_spare = !nodes[id];
+  scenario.pattern = "restored";
+  scenario.ends_with_restore = scenario.skips_warm_up = false;
+  scenario.postpones_faults = true;
+  scenario.establishment_delay_max.reset();
+  scenario.sessions.clear();
+  scenario.faults = {{.kind = FaultKind::kPowerLoss,
+                      .start = random.draw_between(500ms, 4s),
+                      .duration = random.draw_between(50ms, 1s),
+                      .nodes = draw_node(nodes, random),
+                      .disk = DiskState::kForeign}};
+  if (random.draw_percent(50)) {
+    scenario.faults.push_back({FaultKind::kPowerLoss, scenario.faults[0].start, 300ms, nodes});
+  }
+  complete_scenario(scenario, random);
+  return scenario;
+}
 
 Scenario make_site(uint64_t seed, size_t voter_count, size_t filter_count, size_t non_voter_count) {
   Scenario scenario{.seed = seed};

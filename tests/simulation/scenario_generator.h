@@ -10,6 +10,13 @@ namespace seawall::simulation {
 /// Otherwise the pattern is one of the first `pattern_count_max`, so that a seed's scenario survives added patterns.
 Scenario generate_scenario(uint64_t seed, const std::string& pattern = {}, size_t pattern_count_max = SIZE_MAX);
 
+/// Adds what generate_scenario omits so that its seeds keep their scenarios: a second router, missing data volumes,
+/// restores, and the postponement of faults.
+Scenario extend_scenario(Scenario scenario, bool may_replace_faults);
+
+/// Returns the run that follows a restore of the `nodes` of `previous`. Some of its faults bring old disks back.
+Scenario make_restored_scenario(const Scenario& previous, NodeMask nodes);
+
 /// Returns a site with exact clocks, no fault and no session. Voters come first, then filters, then other trackers.
 Scenario make_site(uint64_t seed, size_t voter_count, size_t filter_count, size_t non_voter_count = 0);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tests/simulation/scenario_generator.h"
+
 namespace seawall::simulation {
 namespace {
 
@@ -26,7 +28,26 @@ RunResult Simulation::run_scenario() {
   result.establishment_count = registry_.get_establishment_count();
   result.lost_packet_counts = forwarding_checker_.get_lost_packet_counts();
   result.ineffective_faults = injector_.list_ineffective_faults();
+  if (administrator_.has_restored() && !has_violation(result.findings)) run_restored_site(result);
   return result;
+}
+
+void Simulation::run_restored_site(RunResult& result) {
+  const Scenario scenario = make_restored_scenario(world_.scenario, world_.configured_nodes);
+  world_.write_trace(-1, "restored: {}", format_scenario(scenario));
+  Simulation restored(scenario, trace_);
+  Random random = world_.split_random();
+  for (Node& node : restored.world_.nodes) {
+    node.disk.foreign_files = world_.nodes[node.get_id()].disk.get_files();
+    if (random.draw_percent(40)) node.disk.replace_content(DiskState::kForeign, random);
+  }
+  RunResult next = restored.run_scenario();
+  result.findings.merge(next.findings);
+  result.simulated_duration += next.simulated_duration;
+  result.establishment_count += next.establishment_count;
+  result.restore_count = next.restore_count + 1;
+  for (const auto& [finding, count] : next.lost_packet_counts) result.lost_packet_counts[finding] += count;
+  std::ranges::copy(next.ineffective_faults, std::back_inserter(result.ineffective_faults));
 }
 
 void Simulation::run_phases(RunResult& result) {
@@ -44,6 +65,7 @@ void Simulation::run_phases(RunResult& result) {
     return;
   }
 
+  if (scenario.ends_with_restore) return administrator_.restore_site();
   const Duration fault_end = world_.get_time();
   const Duration expiry_timeout = 3 * rule_checker_.get_timeout_max() + 20s;
   if (!run_until_converged(kRecoveryTimeout)) return;
@@ -81,12 +103,16 @@ bool Simulation::run_for(Duration duration) {
 bool Simulation::run_until_converged(Duration timeout) {
   Duration unstable_time = world_.get_time();
   const auto is_stable = [&] {
+    if (administrator_.needs_restore()) {
+      administrator_.restore_site();
+      return true;
+    }
     if (!administrator_.is_busy() && world_.get_time() % 1s < kConditionInterval) administrator_.repair_roster();
     if (!is_converged()) unstable_time = world_.get_time();
     return world_.get_time() >= unstable_time + get_stable_duration() &&
            std::ranges::all_of(world_.nodes, runs_active_rules);
   };
-  return run_until(is_stable, timeout + get_stable_duration(), "convergence");
+  return run_until(is_stable, timeout + get_stable_duration(), "convergence") && !administrator_.has_restored();
 }
 
 Duration Simulation::get_stable_duration() const {

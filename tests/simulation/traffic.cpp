@@ -60,11 +60,12 @@ void Traffic::continue_probe(size_t index) {
 }
 
 void Traffic::send_packet(size_t index, bool is_outbound) {
-  if (const auto filter = Router::select_node(router_.get_nodes_in_use(true), index); filter && !is_outbound) {
+  const size_t router = index % world_.scenario.router_count;
+  if (const auto filter = Router::select_node(router_.get_nodes_in_use(router, true), index); filter && !is_outbound) {
     world_.notify_observers(&Observer::on_packet_routed, world_.nodes[*filter], index);
     world_.nodes[*filter].receive_packet(index);
   }
-  NodeMask trackers = router_.get_nodes_in_use(false);
+  NodeMask trackers = router_.get_nodes_in_use(router, false);
   if (const auto tracker = Router::select_node(trackers, index); tracker && !world_.scenario.mirrors_to_all) {
     trackers = make_mask(*tracker);
   }

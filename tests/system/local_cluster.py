@@ -8,6 +8,7 @@ import random
 import signal
 import socket
 import subprocess
+import tempfile
 import time
 import tomllib
 from collections.abc import Callable, Iterator
@@ -99,6 +100,13 @@ class LocalCluster:
             self.supervisor.send_signal(signal.SIGINT)
             assert self.supervisor.wait(30) == 0
             self.supervisor = None
+
+    def restore(self, *arguments: object) -> Path:
+        """Replaces the stopped cluster by a restore of its own directory. Returns the new path of that directory."""
+        old_directory = Path(tempfile.mkdtemp(prefix="old-", dir=self.directory.parent))
+        self.directory.rename(old_directory)
+        run_seawall("restore", old_directory, self.directory, *arguments)
+        return old_directory
 
     def run(self, *arguments: object, expected_exit_code: int | None = 0) -> subprocess.CompletedProcess[str]:
         return run_seawall(*arguments, "--cluster", self.directory, expected_exit_code=expected_exit_code)

@@ -30,8 +30,8 @@ def test_a_replaced_tracker_adds_no_block_of_another_server_to_the_history(
 ) -> None:
     body = '[timeouts]\nudp = "1s"\n[[rule]]\naction = "block"\ndestination = "198.51.100.99"\n'
     cluster.stop()  # A push would shorten the timeout only after the old one.
-    shutil.rmtree(cluster.directory / "data")
     shutil.copy(write_rules(tmp_path, 1, body), cluster.directory / "rules.toml")
+    cluster.restore()
     cluster.start()
     sessions_path = tmp_path / "sessions.csv"
     sessions_path.write_text(f"{HEADER}udp,{CLIENT},1000,198.51.100.7,1000,strong,udp\n")

@@ -1,17 +1,23 @@
-"""A site starts from empty data directories, as in a restore, and an old data directory then returns."""
+"""A cluster_id has one history: restores, bootstraps, missing data volumes and forced recoveries."""
 
+import json
+import os
+import re
 import shutil
+import signal
 import subprocess
-import time
 import tomllib
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 import pytest
-from local_cluster import SEAWALL, LocalCluster, wait_until
+from local_cluster import SEAWALL, LocalCluster, pause_process, run_seawall, wait_until
+from test_earlier_files import RELEASED_FIXTURE
+from test_init import HOST_ARGUMENTS, HOST_LIST
 from test_lost_change_log import change_rules, write_rules
 from test_rule_changes import import_sessions
 from test_rules import get_server_addresses
+from test_secrets import run_until_exit
 
 BACKUP_SERVER, NEW_SERVER, PUSHED_SERVER = "198.51.100.1", "198.51.100.2", "198.51.100.3"
 TRACKERS, FILTERS = ["tracker-1", "tracker-2", "tracker-3"], ["filter-1", "filter-2"]
@@ -40,12 +46,9 @@ class NodeProcesses:
         for name in names:
             self.processes.pop(name).wait()
 
-    def recover_from_empty_disks(self, names: list[str]) -> None:
-        for name in names:
-            shutil.rmtree(self.site.directory / "data" / name)
-        self.start_nodes(names)
+    def force_recovery(self) -> None:
         wait_until(lambda: self.site.run("cluster", "recover", expected_exit_code=None).returncode == 0)
-        wait_until(lambda: sum(node["state"] == "ready" for node in self.site.get_nodes().values()) == len(names))
+        wait_until(lambda: count_ready_nodes(self.site) == len(self.processes))
 
 
 @pytest.fixture
@@ -55,22 +58,36 @@ def nodes(site: LocalCluster) -> Iterator[NodeProcesses]:
     processes.kill_nodes(list(processes.processes))
 
 
-def wait_for_next_seconds() -> None:
-    """Separates the times of earlier and later changes, which are recorded in whole seconds."""
-    start_time = int(time.time())
-    wait_until(lambda: int(time.time()) > start_time + 1)
+def count_ready_nodes(site: LocalCluster) -> int:
+    return sum(node["state"] == "ready" for node in site.get_nodes().values())
 
 
-def wait_for_rule_version(site: LocalCluster, version_min: int) -> None:
-    wait_until(lambda: all((node.get("rule_version") or 0) >= version_min for node in site.get_nodes().values()))
-    site.wait_until_ready()
+def read_files(directory: Path) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def read_cluster_id(directory: Path) -> str:
+    return tomllib.loads((directory / "cluster.toml").read_text())["cluster_id"]
+
+
+def wait_for_advice(site: LocalCluster, command: str) -> None:
+    """Returns once every node is down, and names `command` in its status."""
+    wait_until(lambda: all(f"`{command}`" in node.get("reason", "") for node in site.get_nodes().values()))
+    assert {node["state"] for node in site.get_nodes().values()} == {"down"}
+    assert command in site.run("status").stdout
+
+
+def get_version_contents(site: LocalCluster, version: int) -> set[str]:
+    """Returns the different contents that the nodes serve for `version`."""
+    replies = [site.send_admin_request(name, "GET", f"/v1/rules?version={version}") for name in TRACKERS + FILTERS]
+    assert {status for status, _ in replies} <= {200, 404}
+    return {body for status, body in replies if status == 200}
 
 
 @pytest.mark.parametrize("returning_name", ["tracker-1", "filter-2"])
-def test_a_disk_from_before_a_restore_undoes_no_change(
-    site: LocalCluster, nodes: NodeProcesses, returning_name: str
+def test_a_disk_from_before_a_restore_is_refused_and_undoes_no_change(
+    site: LocalCluster, nodes: NodeProcesses, tmp_path: Path, returning_name: str
 ) -> None:
-    names = list(site.get_nodes())
     change_rules(site, "add-server", BACKUP_SERVER, "udp/1")
     (site.directory / "rules.toml").write_text(site.run("rules", "show").stdout)
     site.stop()
@@ -78,165 +95,190 @@ def test_a_disk_from_before_a_restore_undoes_no_change(
     for host in range(10, 16):
         change_rules(site, "add-server", f"198.51.100.{host}", "udp/1")  # Versions 3 to 8.
     site.stop()
-    wait_for_next_seconds()
+    old_directory = site.restore()
+    old_data = shutil.copytree(old_directory / "data" / returning_name, site.directory / "data" / returning_name)
+    old_files = read_files(old_data)
 
-    nodes.recover_from_empty_disks([name for name in names if name != returning_name])
+    other_names = [name for name in TRACKERS + FILTERS if name != returning_name]
+    nodes.start_nodes(other_names)
+    nodes.force_recovery()
     site.run("rules", "add-server", NEW_SERVER, "udp/1")
     site.run("rules", "push", write_rules(site, 6, [PUSHED_SERVER]))
-    nodes.start_nodes([returning_name])
-    wait_for_rule_version(site, 8)
-    assert get_server_addresses(site) == [BACKUP_SERVER, NEW_SERVER, PUSHED_SERVER]
+    refusal = run_until_exit(site, returning_name)
+    assert refusal.returncode == 1
+    assert read_cluster_id(old_directory) in refusal.stderr and read_cluster_id(site.directory) in refusal.stderr
+    assert read_files(old_data) == old_files
 
-    # The returning node's history has other content under versions 3 to 8.
-    assert site.send_admin_request(returning_name, "GET", "/v1/rules?version=3")[0] == 404
-    assert len(tomllib.loads(site.run("rules", "show", 3).stdout)["server"]) == 2
-    assert len(tomllib.loads(site.run("rules", "show", 8).stdout)["server"]) == 7
-    assert site.run_json("rules", "rollback")["restored_version"] <= 3
+    shutil.rmtree(old_data)
+    nodes.start_nodes([returning_name])
+    site.wait_until_ready()
+    assert get_server_addresses(site) == [BACKUP_SERVER, NEW_SERVER, PUSHED_SERVER]
+    assert [NEW_SERVER in content for content in get_version_contents(site, 3)] == [True]
+    assert site.run_json("rules", "rollback")["restored_version"] == 3
     assert get_server_addresses(site) == [BACKUP_SERVER, NEW_SERVER]
 
 
-@pytest.mark.parametrize("edit_count", [0, 1])
-def test_an_old_disk_serves_no_other_content_under_a_reused_version(
-    site: LocalCluster, nodes: NodeProcesses, edit_count: int
-) -> None:
-    """Version 3 of the restored cluster is its initial set, or with `edit_count` an edit of that set."""
-    change_rules(site, "add-server", "198.51.100.10", "udp/1")
-    change_rules(site, "add-server", "198.51.100.11", "udp/1")
-    site.stop()
-    wait_for_next_seconds()
-    write_rules(site, 3 - edit_count, [BACKUP_SERVER]).rename(site.directory / "rules.toml")
-    nodes.recover_from_empty_disks(TRACKERS[1:] + FILTERS)
-    if edit_count:
-        site.run("rules", "add-server", NEW_SERVER, "udp/1")
-    expected_servers = get_server_addresses(site)
-    site.run("rules", "push", write_rules(site, 4, [BACKUP_SERVER, PUSHED_SERVER]))
-    nodes.start_nodes(TRACKERS[:1])
-    wait_for_rule_version(site, 4)
-
-    assert site.send_admin_request(TRACKERS[0], "GET", "/v1/rules?version=3")[0] == 404
-    assert site.run_json("rules", "rollback", "--confirm")["restored_version"] == 3
-    assert get_server_addresses(site) == expected_servers
-
-
-def test_a_rollback_restores_the_set_of_a_disk_from_before_a_restore(site: LocalCluster, nodes: NodeProcesses) -> None:
-    for host in range(10, 30):  # Versions 2 to 21. The history omits the last ones of such a burst.
-        site.run("rules", "add-server", f"198.51.100.{host}", "udp/1")
-    old_servers = get_server_addresses(site)
-    site.stop()
-    nodes.recover_from_empty_disks(TRACKERS[:2] + FILTERS)
-    site.run("rules", "add-server", NEW_SERVER, "udp/1")
-    nodes.start_nodes(TRACKERS[2:])
-    wait_for_rule_version(site, 21)
-    assert get_server_addresses(site) == [NEW_SERVER]
-
-    wait_until(lambda: site.run("rules", "show", 21, expected_exit_code=None).returncode == 0)
-    site.run("rules", "rollback", 21, "--servers", "replace", "--confirm")
-    assert get_server_addresses(site) == old_servers
-
-
-def test_an_edit_after_a_start_without_the_data_volumes_erases_no_inventory(
-    site: LocalCluster, nodes: NodeProcesses, tmp_path: Path
-) -> None:
-    """No operator has given up the volumes, because every node answers and so no recovery is forced."""
-    for server in (BACKUP_SERVER, PUSHED_SERVER):
-        change_rules(site, "add-server", server, "udp/1")
-    site.stop()
-    (site.directory / "data").rename(tmp_path / "volumes")
-    nodes.start_nodes(TRACKERS + FILTERS)
-    site.wait_until_ready()
-    site.run("rules", "add-server", NEW_SERVER, "udp/1")
-
-    nodes.kill_nodes(TRACKERS[:1])
-    shutil.rmtree(site.directory / "data" / TRACKERS[0])
-    (tmp_path / "volumes" / TRACKERS[0]).rename(site.directory / "data" / TRACKERS[0])
-    nodes.start_nodes(TRACKERS[:1])
-    wait_for_rule_version(site, 3)
-    assert get_server_addresses(site) == [BACKUP_SERVER, PUSHED_SERVER]
-
-
-def test_a_rollback_restores_the_edits_that_an_old_disk_replaced(site: LocalCluster, nodes: NodeProcesses) -> None:
-    site.stop()
-    site.start()  # Raises the epoch.
-    for host in range(10, 14):
-        change_rules(site, "add-server", f"198.51.100.{host}", "udp/1")  # Versions 2 to 5.
-    site.stop()
-    wait_for_next_seconds()
-    nodes.recover_from_empty_disks(TRACKERS[:2] + FILTERS)
-    site.run("rules", "add-server", NEW_SERVER, "udp/1")  # Version 2 again.
-    nodes.start_nodes(TRACKERS[2:])
-    wait_for_rule_version(site, 5)
-
-    assert NEW_SERVER in site.run("rules", "show", 2).stdout
-    site.run("rules", "rollback", 2, "--servers", "replace", "--confirm")
-    assert get_server_addresses(site) == [NEW_SERVER]
-
-
-def test_every_node_serves_a_version_that_two_primaries_made_at_different_times(
+def test_a_voter_that_outlives_a_restore_undoes_no_change_and_answers_no_command(
     site: LocalCluster, nodes: NodeProcesses
 ) -> None:
-    """A failover during a push leaves such copies only in a race, so the test repeats the push after a restore."""
-    path = write_rules(site, 2, [PUSHED_SERVER])
-    site.run("rules", "push", path, "--confirm")
-    wait_for_rule_version(site, 2)
+    for host in range(10, 13):
+        change_rules(site, "add-server", f"198.51.100.{host}", "udp/1")  # Versions 2 to 4.
     site.stop()
-    wait_for_next_seconds()
-    nodes.recover_from_empty_disks(TRACKERS[1:] + FILTERS)
-    site.run("rules", "push", path, "--confirm")
-    nodes.start_nodes(TRACKERS[:1])
-    wait_for_rule_version(site, 2)
-    site.run("rules", "push", write_rules(site, 3, [PUSHED_SERVER, NEW_SERVER]), "--confirm")
-    wait_for_rule_version(site, 3)
-
-    replies = [site.send_admin_request(name, "GET", "/v1/rules?version=2") for name in TRACKERS + FILTERS]
-    assert [(status, PUSHED_SERVER in body) for status, body in replies] == [(200, True)] * len(replies)
-    assert site.run_json("rules", "rollback", "--confirm")["restored_version"] == 2
-    assert get_server_addresses(site) == [PUSHED_SERVER]
-
-
-def test_the_expiry_of_a_restored_block_erases_no_inventory(site: LocalCluster, nodes: NodeProcesses) -> None:
-    site.run("rules", "add-server", BACKUP_SERVER, "udp/1")
-    site.run("rules", "block", "203.0.113.9", "--for", "3s")
-    backup = site.run("rules", "show").stdout
-    assert "203.0.113.9" in backup
-    (site.directory / "rules.toml").write_text(backup)
-    site.stop()
-    nodes.start_nodes(TRACKERS + FILTERS)  # Raises the epoch.
-    site.wait_until_ready()
-    for host in range(10, 16):
-        change_rules(site, "add-server", f"198.51.100.{host}", "udp/1")
-    expected_servers = get_server_addresses(site)
-    version = tomllib.loads(site.run("rules", "show").stdout)["version"]
-
-    nodes.kill_nodes(TRACKERS + FILTERS)
-    nodes.recover_from_empty_disks(TRACKERS[:2] + FILTERS)
-    wait_until(lambda: "203.0.113.9" not in site.run("rules", "show").stdout)
-    nodes.start_nodes(TRACKERS[2:])
-    wait_for_rule_version(site, version)
-    assert get_server_addresses(site) == expected_servers
-
-
-@pytest.mark.parametrize("has_later_epoch", [True, False])
-def test_a_start_without_the_data_volumes_erases_no_image(
-    site: LocalCluster, nodes: NodeProcesses, tmp_path: Path, has_later_epoch: bool
-) -> None:
-    """`has_later_epoch` says whether the images or the empty table have been through one more restart."""
-    if has_later_epoch:
-        site.stop()
-        site.start()
-    import_sessions(site, tmp_path, server_port=50000)
-    site.stop()
-    for name in TRACKERS:
-        (site.directory / "data" / name).rename(tmp_path / name)
-    if not has_later_epoch:
-        site.start()
-        site.stop()
     nodes.start_nodes(TRACKERS + FILTERS)
     site.wait_until_ready()
+    old_voter = nodes.processes.pop("tracker-1")
+    try:
+        pause_process(old_voter.pid)
+        nodes.kill_nodes(list(nodes.processes))
+        site.restore()
+        nodes.start_nodes(TRACKERS[1:] + FILTERS)
+        nodes.force_recovery()
+        site.run("rules", "add-server", NEW_SERVER, "udp/1")
+        os.kill(old_voter.pid, signal.SIGCONT)
+        wait_until(lambda: site.get_nodes()["tracker-2"]["counters"]["peer_refusals"] > 0)
+        assert "cluster_id" in site.get_nodes()["tracker-1"]["error"]
+        assert get_server_addresses(site) == [NEW_SERVER]
+        assert NEW_SERVER in site.run("rules", "show", 2).stdout
+        site.run("rules", "show", 4, expected_exit_code=1)
+    finally:
+        old_voter.kill()
+        old_voter.wait()
 
-    nodes.kill_nodes(TRACKERS)
-    for name in TRACKERS:
-        shutil.rmtree(site.directory / "data" / name)
-        (tmp_path / name).rename(site.directory / "data" / name)
-    nodes.start_nodes(TRACKERS)
+
+def test_a_restore_takes_the_rules_from_a_surviving_disk(site: LocalCluster) -> None:
+    change_rules(site, "add-server", BACKUP_SERVER, "udp/1")
+    shown_rules = site.run("rules", "show").stdout
+    site.stop()
+    surviving_data = shutil.copytree(site.directory / "data/filter-1", site.directory.parent / "surviving-data")
+    old_files = read_files(surviving_data)
+    site.restore("--rules-from", surviving_data)
+    assert read_files(surviving_data) == old_files
+    assert tomllib.loads(site.start().run("rules", "show").stdout) == tomllib.loads(shown_rules)
+
+
+def test_a_restore_refuses_the_history_of_the_first_release(create_cluster: Callable[..., LocalCluster]) -> None:
+    site = create_cluster()
+    shutil.copytree(RELEASED_FIXTURE / "site", site.directory, dirs_exist_ok=True, copy_function=shutil.copyfile)
+    old_directory = site.restore()
+    shutil.copytree(old_directory / "data/filter-2", site.directory / "data/filter-2")
+    assert "belongs to cluster" in run_until_exit(site, "filter-2").stderr
+
+
+def test_a_restore_keeps_comments_and_writes_bundles_with_a_new_id(tmp_path: Path) -> None:
+    old, new = tmp_path / "old", tmp_path / "new"
+    (tmp_path / "hosts").write_text(HOST_LIST)
+    run_seawall("init", old, "--hosts", tmp_path / "hosts", *HOST_ARGUMENTS)
+    old_id, text = read_cluster_id(old), (old / "cluster.toml").read_text() + "# Rack 7\n"
+    (old / "cluster.toml").write_text(text.replace(old_id, old_id.upper()))
+    run_seawall("restore", old, new)
+    new_id = read_cluster_id(new)
+    assert new_id != old_id
+    for directory in (new, new / "bundles/192.0.2.11", new / "bundles/192.0.2.12"):
+        assert (directory / "cluster.toml").read_text() == text.replace(old_id, new_id)
+        assert [path.name for path in directory.glob("secrets/bootstrap-*")] == [f"bootstrap-{new_id}.toml"]
+        assert (directory / "secrets/cluster.key").read_bytes() == (old / "secrets/cluster.key").read_bytes()
+        assert {path.stat().st_mode & 0o077 for path in directory.glob("secrets/**/*")} == {0}
+
+
+@pytest.mark.parametrize("damaged_name", ["cluster.toml", "rules.toml", "secrets/cluster.key"])
+def test_a_refused_restore_names_the_file_and_changes_nothing(
+    create_cluster: Callable[..., LocalCluster], tmp_path: Path, damaged_name: str
+) -> None:
+    backup = create_cluster().directory
+    files = read_files(backup)
+    assert "already exists" in run_seawall("restore", backup, backup, expected_exit_code=1).stderr
+    assert read_files(backup) == files
+    (backup / damaged_name).write_text("damaged")
+    assert damaged_name in run_seawall("restore", backup, tmp_path / "new", expected_exit_code=1).stderr
+    assert not (tmp_path / "new").exists()
+
+
+def test_an_expired_permit_starts_a_site_only_by_command(create_cluster: Callable[..., LocalCluster]) -> None:
+    site = create_cluster("--filters", 2)
+    (permit,) = site.directory.glob("secrets/bootstrap-*")
+    permit.write_text(re.sub(r"expiry_time = \d+", "expiry_time = 1", permit.read_text()))
+    site.start_supervisor()
+    wait_for_advice(site, "seawall cluster bootstrap")
+    site.run("cluster", "bootstrap")
     site.wait_until_ready()
-    assert [site.get_nodes()[name]["session_count"] for name in TRACKERS] == [50] * len(TRACKERS)
+    assert not permit.exists()
+
+
+def test_nodes_consume_the_permit_without_any_command(create_cluster: Callable[..., LocalCluster]) -> None:
+    site = create_cluster("--filters", 1)
+    site.start_supervisor()
+    wait_until(lambda: not any(site.directory.glob("secrets/bootstrap-*")))
+    site.wait_until_ready()
+
+
+@pytest.mark.parametrize("unmounted_names", [TRACKERS, TRACKERS + FILTERS], ids=["trackers", "all"])
+def test_a_site_waits_for_its_data_volumes_and_loses_nothing(
+    site: LocalCluster, nodes: NodeProcesses, tmp_path: Path, unmounted_names: list[str]
+) -> None:
+    site.stop()
+    outdated_volume = shutil.copytree(site.directory / "data/tracker-1", tmp_path / "outdated")
+    site.start()
+    change_rules(site, "add-server", BACKUP_SERVER, "udp/1")
+    import_sessions(site, tmp_path, server_port=50000)
+    site.stop()
+    for name in unmounted_names:
+        (site.directory / "data" / name).rename(tmp_path / name)
+    nodes.start_nodes(TRACKERS + FILTERS)
+    wait_for_advice(site, "seawall restore")
+    for command in (("cluster", "recover"), ("cluster", "bootstrap")):
+        assert "seawall restore" in site.run(*command, expected_exit_code=1).stderr
+
+    def return_volume(name: str, volume: Path) -> None:
+        nodes.kill_nodes([name])
+        shutil.rmtree(site.directory / "data" / name)
+        volume.rename(site.directory / "data" / name)
+        nodes.start_nodes([name])
+
+    return_volume("tracker-1", outdated_volume)
+    wait_for_advice(site, "seawall cluster recover")
+    return_volume("tracker-2", tmp_path / "tracker-2")
+    site.wait_until_ready()
+    assert {node["session_count"] for node in site.get_nodes().values()} == {50}
+    assert get_server_addresses(site) == [BACKUP_SERVER]
+
+
+def test_the_only_remaining_volume_starts_the_site_by_command(
+    site: LocalCluster, nodes: NodeProcesses, tmp_path: Path
+) -> None:
+    change_rules(site, "add-server", BACKUP_SERVER, "udp/1")
+    import_sessions(site, tmp_path, server_port=50000)
+    site.stop()
+    for name in TRACKERS[:2] + FILTERS:
+        shutil.rmtree(site.directory / "data" / name)
+    nodes.start_nodes(TRACKERS + FILTERS)
+    wait_for_advice(site, "seawall cluster recover")
+    nodes.force_recovery()
+    assert {node["session_count"] for node in site.get_nodes().values()} == {50}
+    assert get_server_addresses(site) == [BACKUP_SERVER]
+
+
+@pytest.mark.parametrize(("abandoned_count", "later_count"), [(1, 1), (3, 1), (1, 3)])
+def test_no_node_serves_an_abandoned_set_under_a_number_that_is_used_again(
+    site: LocalCluster, nodes: NodeProcesses, tmp_path: Path, abandoned_count: int, later_count: int
+) -> None:
+    """Only filter-2 keeps the last changes, and a forced recovery gives them up."""
+    site.stop()
+    shutil.copytree(site.directory / "data", tmp_path / "earlier")
+    site.start()
+    for host in range(10, 10 + abandoned_count):
+        change_rules(site, "add-server", f"198.51.100.{host}", "udp/1")
+    site.stop()
+    for name in TRACKERS + FILTERS[:1]:
+        shutil.rmtree(site.directory / "data" / name)
+        (tmp_path / "earlier" / name).rename(site.directory / "data" / name)
+    nodes.start_nodes(TRACKERS + FILTERS[:1])
+    nodes.force_recovery()
+    servers = [f"198.51.100.{host}" for host in range(20, 20 + later_count)]
+    for server in servers:
+        site.run("rules", "add-server", server, "udp/1")
+
+    nodes.start_nodes(FILTERS[1:])
+    site.wait_until_ready()
+    _, body = site.send_admin_request(FILTERS[1], "GET", "/v1/rules/servers")
+    assert [server["address"] for server in json.loads(body)["servers"]] == servers
+    wait_until(lambda: [servers[0] in content for content in get_version_contents(site, 2)] == [True], 5)

@@ -6,7 +6,6 @@ panel, operator --> admin API of any node --> the primary, which applies them in
 import itertools
 import json
 import os
-import shutil
 import signal
 import threading
 import time
@@ -233,7 +232,7 @@ def test_node_without_a_quorum_does_not_answer_from_its_own_rules(cluster: Local
 def restore_shown_rules(cluster: LocalCluster) -> None:
     (cluster.directory / "rules.toml").write_text(cluster.run("rules", "show").stdout)
     cluster.stop()
-    shutil.rmtree(cluster.directory / "data")
+    cluster.restore()
     cluster.start()
 
 

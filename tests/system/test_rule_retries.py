@@ -1,7 +1,6 @@
 """Rule changes that a client repeats until it gets an answer."""
 
 import json
-import shutil
 import subprocess
 import time
 from collections.abc import Callable
@@ -49,7 +48,7 @@ def test_a_push_during_a_restore_keeps_the_inventory(create_cluster: Callable[..
     cluster.start().run("rules", "import", inventory_path)
     rules_path.write_text(cluster.run("rules", "show").stdout)
     cluster.stop()
-    shutil.rmtree(cluster.directory / "data")
+    cluster.restore()
     pushed_path = cluster.directory / "pushed.toml"
     pushed_path.write_text(f"version = 100\n{policy}")
 

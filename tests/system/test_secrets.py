@@ -1,8 +1,7 @@
-"""Rotation of the secrets, and the backup and restore of docs/backup.md, on a loopback cluster."""
+"""Rotation of the secrets on a loopback cluster."""
 
 import json
 import os
-import re
 import select
 import shutil
 import signal
@@ -13,7 +12,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from local_cluster import BUILD_DIRECTORY, REPOSITORY, SEAWALL, LocalCluster, pause_process, run_seawall, wait_until
+from local_cluster import SEAWALL, LocalCluster, pause_process, run_seawall, wait_until
 from probe_network import Network
 from scenario_runner import WithdrawalError, finish_lab, read_scenario, start_lab
 from test_admin_api import send_request
@@ -193,59 +192,6 @@ def test_another_user_on_a_loopback_admin_port_gets_no_token(create_cluster: Cal
                 with connection:
                     request = connection.recv(65536)
         assert (token in request) == (user_id == os.geteuid())
-
-
-def run_documented_commands(heading: str, cluster: LocalCluster, working_directory: Path) -> None:
-    """Runs the shell blocks of one section of docs/backup.md. The nodes start between two blocks."""
-    section = (REPOSITORY / "docs/backup.md").read_text().split(f"\n## {heading}\n")[1].split("\n## ")[0]
-    environment = {"PATH": f"{BUILD_DIRECTORY}:/usr/bin:/bin", "SEAWALL_CLUSTER": str(cluster.directory)}
-    for index, script in enumerate(re.findall(r"```sh\n(.*?)```", section, re.DOTALL)):
-        if index == 1:
-            cluster.start_supervisor()
-        subprocess.run(["sh", "-uc", script], cwd=working_directory, env=environment, check=True, timeout=120)
-
-
-def test_a_backup_restores_secrets_behind_a_symbolic_link(cluster: LocalCluster, tmp_path: Path) -> None:
-    secrets_directory = cluster.directory / "secrets"
-    secrets_directory.symlink_to(secrets_directory.rename(tmp_path / "volume"))
-    old_secrets = read_secrets(cluster)
-    run_documented_commands("Back up", cluster, tmp_path)
-    cluster.stop()
-    shutil.rmtree(cluster.directory / "data")
-    (secrets_directory / "cluster.key").unlink()
-    assert (tmp_path / "backup/secrets/cluster.key").exists()
-
-    run_documented_commands("Restore", cluster, tmp_path)
-    assert secrets_directory.is_symlink()
-    assert read_secrets(cluster) == old_secrets
-
-
-@pytest.mark.parametrize("has_new_hash_keys", [False, True])
-def test_a_backup_restores_a_cluster_that_lost_every_disk(cluster: LocalCluster, tmp_path, has_new_hash_keys) -> None:
-    network = Network(cluster)
-    network.establish_session(40000)
-    cluster.run("rules", "add-server", "198.51.100.20", "udp/27015")
-    old_rules, old_sessions = tomllib.loads(cluster.run("rules", "show").stdout), export_sessions(cluster)
-    old_secrets = read_secrets(cluster)
-    run_documented_commands("Back up", cluster, tmp_path)
-    cluster.stop()
-    shutil.rmtree(cluster.directory)
-
-    if has_new_hash_keys:
-        run_documented_commands("Replace the hash keys", cluster, tmp_path)
-    run_documented_commands("Restore", cluster, tmp_path)
-    assert (read_secrets(cluster) != old_secrets) == has_new_hash_keys
-    assert tomllib.loads(cluster.run("rules", "show").stdout) == old_rules
-    assert export_sessions(cluster) == old_sessions
-    network.require_session_everywhere(40000)
-
-
-def test_a_failed_backup_keeps_the_previous_one(create_cluster: Callable[..., LocalCluster], tmp_path: Path) -> None:
-    (tmp_path / "backup").mkdir()
-    (tmp_path / "backup/rules.toml").write_text("version = 7")
-    with pytest.raises(subprocess.CalledProcessError):
-        run_documented_commands("Back up", create_cluster(), tmp_path)
-    assert (tmp_path / "backup/rules.toml").read_text() == "version = 7"
 
 
 @pytest.mark.xfail(raises=WithdrawalError, strict=False, reason="a filter leaves `ready` when the machine stalls")

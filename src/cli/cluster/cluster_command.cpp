@@ -13,6 +13,7 @@
 #include "cli/common/interruption.h"
 #include "cli/common/progress.h"
 #include "cli/common/text_table.h"
+#include "config/bootstrap_permit.h"
 #include "io/clock.h"
 #include "io/http/cluster_status.h"
 #include "node/node_descriptor.h"
@@ -64,7 +65,7 @@ class ClusterEditor {
  public:
   ClusterEditor(const CommonOptions& common, const NodeOptions& options)
       : path_(common.directory.get_config_path()),
-        run_directory_(common.directory.get_run_directory()),
+        directory_(common.directory),
         options_(options),
         file_(common.load_config()),
         secrets_(common.load_secrets()),
@@ -125,7 +126,7 @@ class ClusterEditor {
       file_.get_node(options_.name);  // Refuses a mistyped name.
       write_file(text, [] {});
     }
-    std::filesystem::remove(run_directory_ / (options_.name + ".binary"));
+    std::filesystem::remove(directory_.get_run_directory() / (options_.name + ".binary"));
     fmt::print("Removed {}. Disable its service, and copy {} to the other machines.\n", options_.name, path_.string());
   }
 
@@ -133,6 +134,25 @@ class ClusterEditor {
     run_with_progress("waiting for the recovery view",
                       [&] { client_.post_json("/v1/cluster/recover", json::object(), kControlRequestTimeout); });
     fmt::print("{} has started a recovery view from the nodes that answered.\n", client_.get_node_name());
+  }
+
+  void bootstrap_site() const {
+    if (!read_bootstrap_permit(directory_, file_.cluster_id)) {
+      throw Error(
+          "{} has no bootstrap permit, so this cluster has run before. Give the voters their data back, or "
+          "start a new cluster with `seawall restore`",
+          directory_.get_secrets_directory().string());
+    }
+    const ProgressDisplay progress("waiting for every node to start");
+    for (const Instant deadline = read_clock() + kControlRequestTimeout;
+         client_.get_json("/v1/status").at("state") != "ready"; sleep_unless_interrupted(replication::kPeerTimeout)) {
+      if (read_clock() >= deadline) throw Error("the cluster has not started; see `seawall status`");
+      for (const NodeConfig& node : file_.nodes) {
+        if (node.is_voter) AdminClient(node, secrets_).post_json("/v1/cluster/bootstrap", json::object());
+      }
+    }
+    remove_bootstrap_permits(directory_, file_.cluster_id);
+    fmt::print("The cluster has started.\n");
   }
 
  private:
@@ -269,7 +289,7 @@ class ClusterEditor {
   }
 
   std::filesystem::path path_;
-  std::filesystem::path run_directory_;
+  ClusterDirectory directory_;
   const NodeOptions& options_;
   ClusterConfig file_;
   Secrets secrets_;
@@ -302,6 +322,7 @@ void add_cluster_commands(CLI::App& app) {
   CLI::App* add = add_command("add", "Add a filter or a tracker", &ClusterEditor::add_node);
   CLI::App* replace = add_command("replace", "Move a node to another machine", &ClusterEditor::replace_node);
   CLI::App* remove = add_command("remove", "Drain, stop and forget a node", &ClusterEditor::remove_node);
+  add_command("bootstrap", "Start a new cluster whose permit has expired", &ClusterEditor::bootstrap_site);
   add_command("recover", "Force a recovery from the nodes that answer", &ClusterEditor::force_recovery);
   for (CLI::App* command : {add, replace, remove})
     command->add_option("NAME,--name", options->name, "The node")->required();

@@ -2,8 +2,7 @@
 
 #include <set>
 
-#include "base/error.h"
-#include "base/file.h"
+#include "cli/cluster/new_cluster.h"
 #include "cli/commands.h"
 #include "cli/common/command.h"
 #include "cli/common/host_list.h"
@@ -78,40 +77,18 @@ std::string make_rule_text(const InitOptions& options) {
                                      parse_enum(options.mode, rules::kModeNames));
 }
 
-void write_bundles(const ClusterDirectory& directory, const ClusterConfig& config) {
-  std::set<Address> machines;
-  for (const NodeConfig& node : config.nodes) machines.insert(node.peer_address.address);
-  for (const Address& machine : machines) {
-    const ClusterDirectory bundle{directory.root / "bundles" / to_string(machine)};
-    fs::create_directories(bundle.root);
-    fs::copy_file(directory.get_config_path(), bundle.get_config_path());
-    fs::copy_file(directory.get_rules_path(), bundle.get_rules_path());
-    fs::copy(directory.get_secrets_directory(), bundle.get_secrets_directory());
-  }
-  fmt::print("Wrote one bundle per machine to {}/ADDRESS. Copy each to its machine and start its nodes there.\n",
-             (directory.root / "bundles").string());
-}
-
 void run_init(const InitOptions& options) {
   const ClusterDirectory& directory = options.directory;
-  for (const fs::path& path :
-       {directory.get_config_path(), directory.get_rules_path(), directory.get_secrets_directory()}) {
-    if (fs::exists(path)) throw Error("{} already exists; choose another directory, or remove it first", path.string());
-  }
+  require_unused_directory(directory);
   const ClusterConfig config = make_cluster_config(options);
   const std::string rule_text = make_rule_text(options);
 
   fs::create_directories(directory.root);
   create_secrets(directory);
-  replace_file(directory.get_rules_path(), rule_text);
-  replace_file(directory.get_config_path(), format_cluster_config(config));
+  write_cluster_files(directory, config, format_cluster_config(config), rule_text);
   fmt::print("Created a cluster of {} nodes in {}, in {} mode.\n", config.nodes.size(), directory.root.string(),
              options.mode);
-  if (options.host_list_path.empty()) {
-    fmt::print("Start it with: seawall up --cluster {}\n", directory.root.string());
-  } else {
-    write_bundles(directory, config);
-  }
+  prepare_first_start(directory, config, /*needs_bundles=*/!options.host_list_path.empty());
 }
 
 }  // namespace

@@ -9,9 +9,11 @@
 #include "cli/common/command.h"
 #include "cli/common/progress.h"
 #include "cli/common/text_table.h"
+#include "config/bootstrap_permit.h"
 #include "io/clock.h"
 #include "io/http/cluster_status.h"
 #include "node/admin/protection.h"
+#include "replication/model/options.h"
 
 namespace seawall {
 namespace {
@@ -109,10 +111,23 @@ json wait_for_ready_nodes(const ClusterConfig& config, const Secrets& secrets, D
   }
 }
 
+/// No node runs in an operator's directory or its bundles, so their permits would outlast the first start.
+void remove_used_permits(const ClusterDirectory& directory, uint64_t cluster_id, const json& nodes) {
+  const auto has_started = [](const json& node) {  // A node of wire version 2 answers for any cluster_id.
+    return node["state"] == "ready" && node.value("cluster_wire_version", 0) > replication::kPreviousWireFormatVersion;
+  };
+  try {
+    if (std::ranges::any_of(nodes, has_started)) remove_bootstrap_permits(directory, cluster_id);
+  } catch (const Error& error) {
+    print_progress(error.what(), stderr);
+  }
+}
+
 void run_status(const CommonOptions& common, const StatusOptions& options) {
   const ClusterConfig config = common.load_config();
   const Secrets secrets = common.load_secrets();
   json status = wait_for_ready_nodes(config, secrets, std::chrono::seconds{options.wait_seconds});
+  remove_used_permits(common.directory, config.cluster_id, status["nodes"]);
   for (json previous_nodes;; status = fetch_cluster_status(common.load_config(), common.load_secrets())) {
     status["protection"] = assess_protection(status["nodes"]);
     if (options.is_watching && !common.print_json) fmt::print("{}", isatty(STDOUT_FILENO) != 0 ? "\033[H\033[J" : "\n");

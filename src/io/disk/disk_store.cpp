@@ -10,6 +10,7 @@
 #include "io/disk/disk_file_system.h"
 #include "io/disk/disk_image_writer.h"
 #include "io/thread/thread_priority.h"
+#include "storage/ownership_check.h"
 
 namespace seawall {
 namespace {
@@ -73,11 +74,7 @@ struct DiskStore::Parts {
 DiskStore::DiskStore(const std::filesystem::path& directory, uint64_t cluster_id,
                      std::function<void(replication::ImageId)> on_image_failed)
     : parts_(std::make_unique<Parts>(directory, cluster_id, std::move(on_image_failed))) {
-  // Any of these files may be absent. Each throws if it is another cluster's or release's, which must stay unchanged.
-  const storage::DataDirectory probe(parts_->file_system, cluster_id, [](const std::string& /*problem*/) {});
-  std::ignore = storage::load_roster(probe);
-  std::ignore = storage::RuleStore(probe).load_rules();
-  storage::read_image(probe, [](ByteView /*record*/) { return false; });
+  storage::require_own_files(parts_->file_system, cluster_id);
   parts_->directory.remove_partial_files();
 }
 
@@ -109,6 +106,10 @@ void DiskStore::add_to_history(const replication::RuleSet& rule_set, storage::Ru
     parts_->try_write([&] { parts_->rule_store.add_to_history(rule_set, kind); });
     --parts_->pending_history_count;
   });
+}
+
+void DiskStore::post_write(std::function<void()> write) {
+  boost::asio::post(parts_->file_thread, [this, write = std::move(write)] { parts_->try_write(write); });
 }
 
 void DiskStore::store_roster(const replication::Roster& roster, const storage::RetiredAddresses& retired_addresses) {

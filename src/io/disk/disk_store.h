@@ -37,6 +37,8 @@ class DiskStore {
   /// Records an activated set. It is omitted from the history if the disk is far behind.
   void add_to_history(const replication::RuleSet& rule_set,
                       storage::RuleHistoryKind kind = storage::RuleHistoryKind::kMajor);
+  /// Runs `write` in order with the writes of rule sets, and reports an Error that it throws.
+  void post_write(std::function<void()> write);
   /// run_maintenance repeats a failed write.
   void store_roster(const replication::Roster& roster, const storage::RetiredAddresses& retired_addresses = {});
   void append_to_image(replication::ImageId image, replication::SharedBytes record);

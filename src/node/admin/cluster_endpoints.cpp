@@ -57,6 +57,10 @@ void add_cluster_endpoints(AdminApi& api) {
     const NodeId node = get_current_cluster(api).get_node(request.get_parameter("name")).id;
     api.run_request([node](Replica& replica, RequestId id, Instant now) { replica.remove_node(id, node, now); });
   });
+  api.add_route("POST", "/v1/cluster/bootstrap", [&api](const HttpRequest& request, HttpResponse& /*response*/) {
+    request.refuse_unknown_parameters({});
+    api.run_on_replica([](Replica& replica, Instant now) { replica.permit_bootstrap(now); });
+  });
   api.add_route("POST", "/v1/cluster/recover", [&api](const HttpRequest& request, HttpResponse& /*response*/) {
     request.refuse_unknown_parameters({});
     api.run_request([](Replica& replica, RequestId id, Instant now) { replica.force_recovery(id, now); });

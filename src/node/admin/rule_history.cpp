@@ -41,25 +41,6 @@ bool is_abandoned_set(const replication::RuleSet& entry, const rules::ChangeLog&
 
 }  // namespace
 
-std::optional<replication::RuleSet> find_earlier_version(AdminApi& api, const replication::RuleSet& active,
-                                                         uint64_t version) {
-  std::optional<replication::RuleSet> entry = api.get_rule_store().find_in_history(version);
-  if (!entry) return std::nullopt;
-  const rules::ChangeLog log = rules::decode_change_log(active.get_change_log(), active.id.version);
-  const rules::ChangeLog entry_log = rules::decode_change_log(entry->get_change_log(), version);
-  if (!replication::RestoreMark{log.restore_time}.is_after(*entry, {entry_log.restore_time}) ||
-      log.find_record(version) == nullptr) {
-    return entry;
-  }
-  // The operator may have repeated the same pushes. The record of the restored file itself has no summary.
-  const auto is_repeated = [&](const rules::ChangeRecord& record) {
-    if (record.version > version || record.summary.empty()) return record.version != version;
-    const rules::ChangeRecord* earlier = entry_log.find_record(record.version);
-    return record.kind == rules::ChangeKind::kPolicy && earlier != nullptr && earlier->summary == record.summary;
-  };
-  return std::ranges::all_of(log.records, is_repeated) ? entry : std::nullopt;
-}
-
 uint64_t find_previous_policy(AdminApi& api, const rules::ChangeLog& log, rules::ServerChoice server_choice) {
   const uint64_t version_min = log.find_rollback_version_min(server_choice == rules::ServerChoice::kReplace);
   for (const replication::RuleSet& entry : api.get_rule_store().list_history()) {

@@ -9,11 +9,6 @@
 
 namespace seawall {
 
-/// Returns `version` from this node's history, unless it predates a restore after which another change of `active` has
-/// used that number.
-std::optional<replication::RuleSet> find_earlier_version(AdminApi& api, const replication::RuleSet& active,
-                                                         uint64_t version);
-
 /// Returns the newest version of this node's history that undoes exactly the last push or rollback of `log`. Throws
 /// HttpError 404 if there is none.
 uint64_t find_previous_policy(AdminApi& api, const rules::ChangeLog& log, rules::ServerChoice server_choice);

@@ -38,7 +38,7 @@ std::optional<replication::RuleSet> find_rule_version(AdminApi& api, std::option
   std::optional<replication::RuleSet> active = api.get_active_rules();
   if (!active) throw_missing_rules();
   if (!version || version == active->id.version) return active;
-  return find_earlier_version(api, *active, *version);
+  return api.get_rule_store().find_in_history(*version);
 }
 
 void send_rules(AdminApi& api, const HttpRequest& request, HttpResponse& response) {
@@ -66,7 +66,6 @@ void send_history(AdminApi& api, const HttpRequest& request, HttpResponse& respo
     (entries[record.version] = rules::format_record_json(record))["has_content"] = false;
   }
   for (const replication::RuleSet& stored : api.get_rule_store().list_history()) {
-    if (stored.push_time <= log.restore_time && !find_earlier_version(api, running, stored.id.version)) continue;
     const json description =
         rules::format_record_json({.version = stored.id.version, .time = stored.push_time, .author = stored.author});
     entries.try_emplace(stored.id.version, description).first->second["has_content"] = true;

@@ -3,6 +3,7 @@
 #include <sodium.h>
 #include <spdlog/spdlog.h>
 
+#include "config/bootstrap_permit.h"
 #include "io/clock.h"
 #include "io/thread/thread_heap.h"
 #include "io/thread/thread_priority.h"
@@ -345,6 +346,13 @@ void ReplicaHost::store_rules(const RuleSet& rule_set) {
 }
 
 void ReplicaHost::activate_rules(const RuleSet& rule_set) {
+  const std::optional<RuleSet>& previous = rules_.get_active_rules();
+  if (!previous) {
+    disk_.post_write([this] { remove_bootstrap_permits(state_.get_directory(), state_.get_cluster().cluster_id); });
+  }
+  if (!previous || previous->id.view != rule_set.id.view) {
+    disk_.post_write([this, rule_set] { remove_reused_versions(disk_.get_rule_store(), rule_set); });
+  }
   for (const auto& [entry, kind] : rules_.activate_rules(rule_set)) disk_.add_to_history(entry, kind);
   if (activation_listener_) activation_listener_();
 }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ctime>
 
+#include "config/bootstrap_permit.h"
+#include "io/clock.h"
 #include "io/thread/thread_heap.h"
 #include "node/node_descriptor.h"
 #include "rules/changes/rule_editor.h"
@@ -30,12 +32,10 @@ std::optional<replication::RuleSet> load_initial_rules(const std::filesystem::pa
                                   .author = replication::kInitialRulesAuthor,
                                   .push_time = std::time(nullptr),
                                   .content = std::make_shared<const Bytes>(rules::encode(spec))};
-    rules::ChangeLog log = rules::make_initial_log(spec);
     if (spec.version > 1 || rules::has_edit_records(spec)) {  // See RuleEditor::record_initial_file.
-      rule_set.change_log = std::make_shared<const Bytes>(rules::encode_change_log(log, spec));
+      rule_set.change_log =
+          std::make_shared<const Bytes>(rules::encode_change_log(rules::make_initial_log(spec), spec));
     }
-    log.restore_time = rule_set.push_time;
-    rule_set.restore_change_log = std::make_shared<const Bytes>(rules::encode_change_log(log, spec));
     return rule_set;
   } catch (const Error& error) {
     spdlog::error("{}. If the cluster has no rule set yet, fix the file and run `seawall rules push`", error.what());
@@ -54,6 +54,9 @@ replication::ReplicaOptions load_replica_options(const WorkerContext& context, c
       std::clamp(options.max_sessions * kRingBytesPerSession, size_t{4} << 20, options.ring_bytes_max);
   if (node.role == Role::kFilter) options.ring_bytes_max = std::min(options.ring_bytes_max, kFilterRingBytesMax);
   if (node.is_voter) options.busy_ring_bytes_max = options.max_sessions * kRingBytesPerSession;
+  if (const auto lifetime = read_bootstrap_permit(context.get_directory(), context.get_cluster().cluster_id)) {
+    options.bootstrap_deadline = read_clock() + *lifetime;
+  }
   options.stored_rules = disk.load_rules();
   if (node.is_voter && !options.stored_rules) {
     options.initial_rules = load_initial_rules(context.get_directory().get_rules_path());

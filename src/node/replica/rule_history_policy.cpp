@@ -1,6 +1,10 @@
 #include "node/replica/rule_history_policy.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+
+#include "rules/changes/change_log.h"
 
 namespace seawall {
 namespace {
@@ -32,6 +36,29 @@ std::vector<RuleHistoryPolicy::Entry> RuleHistoryPolicy::select_entries(const re
   }
   previous_ = activated;
   return entries;
+}
+
+void remove_reused_versions(const storage::RuleStore& store, const replication::RuleSet& activated) {
+  const rules::ChangeLog log = rules::decode_change_log(activated.get_change_log(), activated.id.version);
+  for (const replication::RuleSet& listed : store.list_history()) {
+    const uint64_t version = listed.id.version;
+    const rules::ChangeRecord* record = log.find_record(version);
+    if (listed.id.has_same_content(activated.id)) return;
+    if (record == nullptr && version > log.complete_after_version && version != activated.id.version) continue;
+    const std::optional<replication::RuleSet> entry = store.find_in_history(version);
+    if (!entry || !entry->change_log) continue;
+    const rules::ChangeLog entry_log = rules::decode_change_log(entry->get_change_log(), version);
+    const rules::ChangeRecord* entry_record = entry_log.find_record(version);
+    // Once the log has evicted its record, only a recovery can have reused the number.
+    const bool is_ancestor =
+        record == nullptr
+            ? listed.id.view.epoch == activated.id.view.epoch
+            : record->summary.empty() || (entry_record != nullptr && entry_record->request_id == record->request_id);
+    if (is_ancestor) return;  // So are the older entries.
+    spdlog::warn("the rule history drops its version {}, which is no known ancestor of version {}", version,
+                 activated.id.version);
+    store.remove_from_history(version);
+  }
 }
 
 }  // namespace seawall

@@ -29,4 +29,7 @@ class RuleHistoryPolicy {
   Instant edit_budget_time_ = Instant::min();  ///< The budget for edits has been used up to this instant.
 };
 
+/// Removes the sets that a forced recovery has given up, and whose numbers the ancestors of `activated` may have used.
+void remove_reused_versions(const storage::RuleStore& store, const replication::RuleSet& activated);
+
 }  // namespace seawall

@@ -15,7 +15,7 @@ namespace seawall {
 namespace {
 
 std::shared_ptr<const replication::SessionLimits> make_session_limits(
-    const std::shared_ptr<const rules::RuleSet>& compiled, size_t max_sessions, replication::RestoreMark restore) {
+    const std::shared_ptr<const rules::RuleSet>& compiled, size_t max_sessions) {
   const rules::Spec& spec = compiled->get_spec();
   auto limits = std::make_shared<replication::SessionLimits>();
   std::ranges::transform(spec.timeouts, limits->timeouts.begin(),
@@ -36,7 +36,6 @@ std::shared_ptr<const replication::SessionLimits> make_session_limits(
   };
   limits->has_session_quotas = std::ranges::any_of(
       spec.limits, [max_sessions](const auto& named) { return named.second.max_sessions < max_sessions; });
-  limits->restore = restore;
   return limits;
 }
 
@@ -65,14 +64,11 @@ ReplicaTask RuleLoader::compile_rules(const replication::RuleSet& rule_set) {
         std::make_shared<const rules::RuleSet>(rules::decode(*rule_set.content), last_compiled_.lock().get());
     last_compiled_ = compiled;
     const rules::ChangeLog log = rules::decode_change_log(rule_set.get_change_log(), rule_set.id.version);
-    const LoadedRules loaded{compiled,
-                             {log.policy_version, log.bulk_version},
-                             rules::find_next_expiry_time(compiled->get_spec()),
-                             {log.restore_time, log.has_requested_change()},
-                             rule_set};
+    const LoadedRules loaded{
+        compiled, {log.policy_version, log.bulk_version}, rules::find_next_expiry_time(compiled->get_spec())};
     return [this, id = rule_set.id, loaded](replication::Replica& replica, Instant /*now*/) {
       if (const auto entry = loaded_.find(id); entry != loaded_.end()) entry->second = loaded;
-      replica.on_rules_loaded(id, make_session_limits(loaded.compiled, max_sessions_, loaded.restore), "");
+      replica.on_rules_loaded(id, make_session_limits(loaded.compiled, max_sessions_), "");
     };
   } catch (const std::exception& error) {
     spdlog::error("cannot load rule set version {}: {}", rule_set.id.version, error.what());
@@ -108,17 +104,7 @@ std::vector<RuleHistoryPolicy::Entry> RuleLoader::activate_rules(const replicati
     replaced_ = std::exchange(state.rules, loaded.compiled);
     state.rule_version = rule_set.id.version;
   });
-  auto entries = history_policy_.select_entries(rule_set, loaded.major_versions, read_clock());
-  for (auto& [id, other] : loaded_) {
-    if (!other.encoded.content || !loaded.restore.is_after(other.encoded, other.restore)) continue;
-    replication::RuleSet replaced = std::exchange(other.encoded, {});
-    const rules::ChangeLog log = rules::decode_change_log(rule_set.get_change_log(), rule_set.id.version);
-    const bool is_number_unused = id.version < rule_set.id.version && log.find_record(id.version) == nullptr;
-    spdlog::warn("rule set {} replaces version {} from before the restore{}", rule_set.id.version, id.version,
-                 is_number_unused ? ", which `seawall rules history` keeps" : "");
-    if (is_number_unused) entries.emplace_back(std::move(replaced), storage::RuleHistoryKind::kMajor);
-  }
-  return entries;
+  return history_policy_.select_entries(rule_set, loaded.major_versions, read_clock());
 }
 
 void RuleLoader::complete_activation(replication::Replica& replica, uint64_t oldest_generation) {

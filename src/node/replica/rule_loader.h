@@ -45,8 +45,6 @@ class RuleLoader {
     CompiledRules compiled;  ///< Null while the set is being compiled.
     MajorVersions major_versions;
     std::optional<int64_t> next_expiry_time;
-    replication::RestoreMark restore;
-    replication::RuleSet encoded;  ///< Cleared once a set of a later restore has replaced it.
   };
 
   /// Runs on the compiler's thread, and returns the task that delivers its result.

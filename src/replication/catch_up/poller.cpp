@@ -40,8 +40,8 @@ void Poller::handle_poll(NodeId source, const Poll& poll) {
   peers_.record_poll(source, poll);
   const std::optional<StreamStatus> stream = stream_server_.handle_poll(source, poll);
   outbox_.send(source, Reply{local_.summarize(), poll.summary.incarnation, poll.send_time, table_.get_digest(),
-                             get_site_health(), poll.summary.was_verified ? std::nullopt : store_.get_replaced_image(),
-                             stream, omit_if_empty(local_.extra_set_ids), omit_if_empty(local_.copied_set_ids)});
+                             get_site_health(), /*replaced_image=*/std::nullopt, stream,
+                             omit_if_empty(local_.extra_set_ids), omit_if_empty(local_.copied_set_ids)});
 }
 
 bool Poller::handle_reply(NodeId source, const Reply& reply) {

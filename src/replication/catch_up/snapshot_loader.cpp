@@ -64,16 +64,6 @@ bool SnapshotLoader::prepare_store(const SnapshotStart& start) {
   if (is_capacity_too_low_ || view_.is_primary()) return false;
   if (store_.has_version() && store_.get_applied() != transfer_->applied_at_request) return false;
   const bool donor_wins = transfer_->donor_wins || start.primary_view == view_.get_fence();
-  if (peers_.is_voter(peers_.get_local_id()) && store_.has_unrelated_image(start.state.chain)) {
-    // Other voters may be about to return with the same image; see Store::has_shared_image.
-    if (!donor_wins && !view_.find_primary()) return false;
-    // One that has already returned may connect later than the donor.
-    const auto is_unheard = [this](NodeId voter) { return peers_.get_peer(voter).answered_poll_time == kNever; };
-    if (unrelated_since_ == kNever) unrelated_since_ = clock_.get_now();
-    if (clock_.is_recent(unrelated_since_, kStallTimeout) && std::ranges::any_of(peers_.get_voters(), is_unheard)) {
-      return false;
-    }
-  }
   if (donor_wins || store_.get_merged() <= start.state.chain.tip) return true;
   // The donor is behind. Only a node that holds nothing but part of a snapshot starts again from it.
   if (store_.was_verified() || store_.has_version()) return false;
@@ -207,8 +197,25 @@ void SnapshotLoader::fail(std::string_view reason) {
                                            transfer_->partition_count, reason)});
   }
   failed_donor_ = transfer_->donor;
+  last_failure_ = reason.empty() ? "" : fmt::format("gave up waiting for {}: {}", describe_awaited_step(), reason);
   retry_time_ = clock_.get_now() + (is_capacity_too_low_ ? kStallTimeout : kPollInterval);
   transfer_.reset();
+}
+
+std::string SnapshotLoader::describe_awaited_step() const {
+  const std::string donor = peers_.get_roster().get_name(transfer_->donor);
+  if (!transfer_->has_started) return fmt::format("the start of a snapshot from {} on the bulk connection", donor);
+  if (transfer_->received_count == transfer_->partition_count) return fmt::format("the log and digest from {}", donor);
+  return fmt::format("partition {} of {} from {} on the bulk connection", transfer_->received_count + 1,
+                     transfer_->partition_count, donor);
+}
+
+std::string SnapshotLoader::describe_stall() const {
+  if (transfer_ && clock_.has_elapsed(progress_time_, kResponseTimeout)) {
+    return fmt::format("stalled for {} ms, waiting for {}",
+                       (clock_.get_now() - progress_time_) / std::chrono::milliseconds(1), describe_awaited_step());
+  }
+  return failed_donor_ && clock_.is_recent(retry_time_, kStallTimeout) ? last_failure_ : "";
 }
 
 std::optional<NodeId> SnapshotLoader::get_donor() const {

@@ -33,6 +33,8 @@ class SnapshotLoader {
   [[nodiscard]] std::optional<NodeId> get_failed_donor() const { return failed_donor_; }
   /// Returns true if the current donor has sent nothing for kResponseTimeout.
   [[nodiscard]] bool is_donor_silent() const;
+  /// Names the step and the donor of a transfer that has stalled or has just failed, or returns an empty string.
+  [[nodiscard]] std::string describe_stall() const;
   [[nodiscard]] Instant get_progress_time() const { return progress_time_; }
   /// Returns how long after get_progress_time() the transfer counts as stalled.
   [[nodiscard]] Duration compute_stall_timeout() const;
@@ -59,6 +61,7 @@ class SnapshotLoader {
 
   bool prepare_store(const SnapshotStart& start);
   void request_partitions();
+  [[nodiscard]] std::string describe_awaited_step() const;
   void verify_claim();
   /// Returns the reason to give up the transfer, if a timeout has expired.
   [[nodiscard]] std::optional<std::string_view> find_expired_timeout() const;
@@ -79,12 +82,11 @@ class SnapshotLoader {
   /// A digest that a donor named at a version that this node has yet to reach.
   std::optional<DigestClaim> claim_;
   std::optional<NodeId> failed_donor_;
+  std::string last_failure_;
   Instant progress_time_ = kNever;
   Instant retry_time_ = kNever;
   /// When the first of the transfers began that this node has tried since it last had a version.
   Instant load_start_time_ = kNever;
-  /// When a donor first offered a table that shares no view with this voter's image.
-  Instant unrelated_since_ = kNever;
   bool is_table_writable_ = true;
   bool is_capacity_too_low_ = false;
 };

@@ -44,11 +44,8 @@ void Subscriber::keep_sessions(const Batch& batch) {
     for (const SessionEntry& entry : entries) table_.add_unconfirmed(entry);
     return;
   }
-  // A stalled link can deliver a batch that the snapshot includes. Resubmitting its expired entries would revive them.
-  const bool is_in_snapshot = store_.has_applied(batch.version);
-  for (const SessionEntry& entry : entries) {
-    if (!is_in_snapshot || !clock.is_expired(entry.value)) table_.mark_dirty(entry);
-  }
+  if (store_.has_applied(batch.version)) return store_.merge_early(batch.entries);
+  for (const SessionEntry& entry : entries) table_.mark_dirty(entry);
 }
 
 void Subscriber::handle_prepare(NodeId source, const Prepare& prepare) {

@@ -16,6 +16,7 @@ struct Core {
   Core(ReplicaOptions replica_options, SessionTable& session_table, Environment& host, Instant now)
       : options(std::move(replica_options)), table(session_table), environment(host), clock(now) {
     local.summary.incarnation = environment.draw_token();
+    local.bootstrap_deadline = options.bootstrap_deadline;
     local.report.max_sessions = options.max_sessions;
   }
 

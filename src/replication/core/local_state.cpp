@@ -18,12 +18,26 @@ Summary LocalState::summarize() const {
   result.last_insert = store_.get_last_insert();
   result.wire_version = kWireFormatVersion;
   result.routing = routing;
+  if (!store_.was_verified() && peers_.is_voter(peers_.get_local_id())) {
+    if (awaits_data) result.start_state = StartState::kAwaitsData;
+    if (clock_.get_now() < bootstrap_deadline) result.start_state = StartState::kMayBootstrap;
+  }
   if (store_.get_retained_incarnation() != 0 && !store_.is_intact() &&
       summary.disk_rules.version >= store_.get_state().stored_rules.version) {
     result.retained_incarnation = store_.get_retained_incarnation();
   }
-  if (!is_mirror_unspread) result.confirmed_flow_count = confirmed_flow_count;
+  if (!is_mirror_unspread && !peers_.is_filter(peers_.get_local_id()))
+    result.confirmed_flow_count = confirmed_flow_count;
   return result;
+}
+
+SiteData LocalState::assess_reachable_data() const {
+  if (store_.was_verified()) return SiteData::kSufficient;
+  const Summary own_summary = summarize();
+  return assess_site_data(peers_, [&](NodeId node) {
+    if (node == peers_.get_local_id()) return &own_summary;
+    return peers_.is_reachable(node) ? &peers_.get_peer(node).summary : nullptr;
+  });
 }
 
 bool LocalState::is_member() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replication/core/site_data.h"
 #include "replication/core/view_state.h"
 
 namespace seawall::replication {
@@ -13,6 +14,8 @@ class LocalState {
 
   /// Returns `summary` with the fields that follow from the store and the view.
   [[nodiscard]] Summary summarize() const;
+  /// Assesses this node and those that it hears.
+  [[nodiscard]] SiteData assess_reachable_data() const;
   [[nodiscard]] bool is_member() const;
   /// Returns true if this node is current, in a view that awaits no node. It then lacks nothing that another holds.
   [[nodiscard]] bool is_complete() const { return summary.is_current && store_.get_state().awaited_nodes.none(); }
@@ -56,6 +59,9 @@ class LocalState {
   bool has_worker_backlog = false;
   /// The disk has an image that this process could not read to its end.
   bool has_unread_image = false;
+  Instant bootstrap_deadline = kNever;
+  /// Written by ViewChangeResponder: see StartState::kAwaitsData.
+  bool awaits_data = false;
 
  private:
   const Clock& clock_;

@@ -158,7 +158,6 @@ void PeerTable::record_reply(NodeId source, const Reply& reply) {
   peer.answered_poll_time = reply.poll_send_time;
   peer.round_trip = clock_.get_now() - reply.poll_send_time;
   peer.site = reply.site;
-  peer.replaced_image = reply.replaced_image;
   peer.extra_set_ids = reply.extra_set_ids.value_or(std::vector<uint64_t>());
   peer.copied_set_ids = reply.copied_set_ids.value_or(std::vector<uint64_t>());
 }

@@ -23,7 +23,6 @@ struct Peer {
   Instant answered_poll_time = kNever;
   Duration round_trip{};
   SiteHealth site;
-  std::optional<UnrelatedImage> replaced_image;
   std::vector<uint64_t> extra_set_ids;
   std::vector<uint64_t> copied_set_ids;
 };

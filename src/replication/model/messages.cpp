@@ -9,6 +9,7 @@ namespace seawall::replication {
 static constexpr Health get_last_value(Health /*tag*/) { return Health::kReady; }
 static constexpr ImageState get_last_value(ImageState /*tag*/) { return ImageState::kCommitted; }
 static constexpr StopKind get_last_value(StopKind /*tag*/) { return StopKind::kUnplanned; }
+static constexpr StartState get_last_value(StartState /*tag*/) { return StartState::kAwaitsData; }
 static constexpr Leadership get_last_value(Leadership /*tag*/) { return Leadership::kPrimary; }
 static constexpr NodeKind get_last_value(NodeKind /*tag*/) { return NodeKind::kFilter; }
 static constexpr RequestOutcome get_last_value(RequestOutcome /*tag*/) { return RequestOutcome::kUnavailable; }

@@ -11,7 +11,6 @@
 #include "replication/model/environment.h"
 #include "replication/model/records.h"
 #include "replication/model/state.h"
-#include "replication/model/unrelated_image.h"
 #include "replication/model/version_3_field.h"
 
 namespace seawall::replication {
@@ -30,6 +29,12 @@ enum class ImageState : uint8_t {
 enum class StopKind : uint8_t {
   kPlanned,
   kUnplanned,  ///< See Replica::start_shutdown.
+};
+
+/// See SiteData.
+enum class StartState : uint8_t {
+  kMayBootstrap,  ///< The voter has an unexpired bootstrap permit.
+  kAwaitsData,    ///< It has none, and has heard all voters without data.
 };
 
 /// What a node says about itself in every poll, reply and election message.
@@ -61,7 +66,8 @@ struct Summary {
   uint64_t running_rule_version = 0;
   std::optional<uint8_t> wire_version;
   std::optional<Routing> routing;
-  /// The flows that this process has confirmed from their handshakes. Absent with LocalState::is_mirror_unspread.
+  /// The flows that this process has confirmed from their handshakes. Absent on a filter, and with
+  /// LocalState::is_mirror_unspread.
   std::optional<uint64_t> confirmed_flow_count;
   /// See ViewState::is_excluded.
   std::optional<bool> is_excluded;
@@ -79,7 +85,10 @@ struct Summary {
   std::optional<StopKind> stop_kind;
   /// The node is a filter whose packets have lately waited for a worker.
   Version3Field<bool> has_backlog;
+  /// Only from a voter that has not been verified yet.
+  Version3Field<StartState> start_state;
 
+  [[nodiscard]] bool has_data() const { return stored.is_set() || disk_rules.version != 0; }
   [[nodiscard]] bool has_planned_drain() const {
     return is_draining && stop_kind.value_or(StopKind::kPlanned) == StopKind::kPlanned;
   }
@@ -149,13 +158,20 @@ struct SiteHealth {
   Version3Field<NodeSet> backlogged_nodes;
 };
 
+/// Only the previous release sends or uses it.
+struct ReplacedImage {
+  ViewChain chain;
+  ExpiryClock clock;
+  std::optional<Tick> resubmission_tick;
+};
+
 struct Reply {
   Summary summary;
   uint64_t poll_incarnation = 0;
   Instant poll_send_time;
   uint64_t digest = 0;  ///< At `summary.applied`.
   SiteHealth site;
-  std::optional<UnrelatedImage> replaced_image;  ///< Sent only to a node that has not been verified yet.
+  std::optional<ReplacedImage> replaced_image;
   std::optional<StreamStatus> stream;
   std::optional<std::vector<uint64_t>> extra_set_ids;   ///< See LocalState::extra_set_ids.
   std::optional<std::vector<uint64_t>> copied_set_ids;  ///< See LocalState::copied_set_ids.
@@ -213,7 +229,7 @@ struct FenceAnswer {
   /// The newest version from which the node holds sessions, even during a snapshot. Unset for a disk image.
   Version merged;
   std::vector<ByteView> uncommitted_batch_messages;
-  std::optional<ViewChain> chain;  ///< The ancestry of `summary.applied`.
+  std::optional<ViewChain> chain;  ///< The ancestry of `summary.applied`. Only the previous release uses it.
 };
 
 /// The primary has resigned and asks the receiver to start an election at once.

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "replication/model/roster.h"
 #include "replication/model/rule_set.h"
 #include "session/tick.h"
@@ -41,6 +42,8 @@ struct ReplicaOptions {
   /// Validated content that this node pushes as the primary of a cluster that has no rule set. Of the id, only the
   /// version is read.
   std::optional<RuleSet> initial_rules;
+  /// The expiry of this node's bootstrap permit; see SiteData.
+  Instant bootstrap_deadline = Instant::min();
 
   /// Refreshes are never refused, so a table can hold somewhat more than max_sessions.
   [[nodiscard]] bool can_hold(uint64_t session_count) const { return session_count <= max_sessions * 3 / 2 + 128; }

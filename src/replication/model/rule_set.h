@@ -45,24 +45,10 @@ struct RuleSet {
   int64_t push_time = 0;  ///< Seconds since 1970 by the pusher's clock.
   SharedBytes content;
   SharedBytes change_log;  ///< May be null. The hash in `id` omits it.
-  /// Only in ReplicaOptions::initial_rules: the `change_log` for a forced recovery, which has a RestoreMark.
-  SharedBytes restore_change_log;
 
   /// Returns whether this is the rule file that a voter read at a cluster's first start.
   [[nodiscard]] bool is_initial() const { return author == kInitialRulesAuthor; }
   [[nodiscard]] ByteView get_change_log() const { return change_log ? ByteView(*change_log) : ByteView(); }
-};
-
-/// Identifies the restore from which a rule set descends.
-struct RestoreMark {
-  int64_t time = 0;  ///< Seconds since 1970, or 0 without a restore.
-  bool has_requested_change = false;
-
-  /// Returns whether this restore gave up `other`, whose mark is `other_mark`. A later set can lack the mark too,
-  /// because nodes of wire version 1 drop it with the change log.
-  [[nodiscard]] bool is_after(const RuleSet& other, const RestoreMark& other_mark) const {
-    return time > other_mark.time && time >= other.push_time;
-  }
 };
 
 inline constexpr uint64_t kUnlimited = std::numeric_limits<uint64_t>::max();
@@ -92,7 +78,6 @@ struct SessionLimits {
   QuotaFinder find_quota;
   /// False promises that every ServiceQuota::session_count_max is kUnlimited, which saves strong inserts the look-up.
   bool has_session_quotas = true;
-  RestoreMark restore;
 };
 
 }  // namespace seawall::replication

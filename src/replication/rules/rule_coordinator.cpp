@@ -73,36 +73,6 @@ std::optional<bool> RuleCoordinator::supersedes_highest_rules(const RuleSetId& l
   return is_on_reachable_disk(later) ? std::nullopt : std::optional(false);
 }
 
-std::optional<bool> RuleCoordinator::supersedes_by_restore(const RuleSetId& later, const RuleSetId& earlier) {
-  const auto is_load_pending = [this](const RuleLibrary::Entry& entry) {
-    if (entry.rule_set.content) return !entry.limits && !entry.load_error;
-    return std::ranges::any_of(peers_.get_roster().nodes, [&](const RosterEntry& node) {
-      const Peer& peer = peers_.get_peer(node.id);
-      return peer.summary.disk_rules == entry.rule_set.id && clock_.is_recent(peer.summary_time, kProgressTimeout);
-    });
-  };
-  const RuleLibrary::Entry& entry = library_.require(later);
-  if (is_load_pending(entry)) return std::nullopt;
-  if (!entry.limits || entry.limits->restore.time == 0 || !entry.limits->restore.has_requested_change) return false;
-  const RuleLibrary::Entry& other = library_.require(earlier);
-  if (is_load_pending(other)) return std::nullopt;
-  // This site has not activated a set that only a failed node holds, or else a recovery awaits that node.
-  if (!other.rule_set.content) return true;
-  return entry.limits->restore.is_after(other.rule_set, other.limits ? other.limits->restore : RestoreMark{});
-}
-
-std::set<RuleSetId> RuleCoordinator::list_competing_sets(const RuleSetId& returned) const {
-  const RuleSetId& active = store_.get_state().active_rules;
-  if (returned == stored_ || returned.version <= active.version) return {};
-  std::set<RuleSetId> ids{stored_, active};
-  for (const RosterEntry& node : peers_.get_roster().nodes) {
-    if (peers_.is_reachable(node.id)) ids.insert(peers_.get_peer(node.id).summary.disk_rules);
-  }
-  std::erase_if(ids,
-                [&](const RuleSetId& id) { return id == returned || id.version == 0 || id.version < active.version; });
-  return ids;
-}
-
 std::optional<RuleSetId> RuleCoordinator::find_newest_rules() {
   const RuleSetId& active = store_.get_state().active_rules;
   RuleSetId latest = stored_;
@@ -114,15 +84,6 @@ std::optional<RuleSetId> RuleCoordinator::find_newest_rules() {
                               [](const RuleSetId& id) { return std::tie(id.view, id.version); });
   }
   if (highest_known_.version <= active.version) return stored_;
-  std::pair<int64_t, RuleSetId> restored;  // The highest changed set of the last restore, and the time of that restore.
-  for (const RuleSetId& returned : {highest_known_, latest}) {
-    for (const RuleSetId& id : list_competing_sets(returned)) {
-      const std::optional<bool> is_superseding = supersedes_by_restore(id, returned);
-      if (!is_superseding) return std::nullopt;
-      if (*is_superseding) restored = std::max(restored, {library_.require(id).limits->restore.time, id});
-    }
-  }
-  if (restored.first != 0) return restored.second.version > stored_.version ? restored.second : stored_;
   for (const RuleSetId& later : {latest, active}) {
     const std::optional<bool> is_superseding = supersedes_highest_rules(later);
     if (!is_superseding) return std::nullopt;
@@ -167,11 +128,6 @@ RuleSetId RuleCoordinator::offer_initial_rules() {
   if (!initial_rules_) {
     initial_rules_ = options_.initial_rules.value();
     initial_rules_->id = make_rule_set_id(initial_rules_->id.version, *initial_rules_->content);
-    // Only a forced recovery starts without rules while a node has never answered.
-    const auto is_unheard = [this](const RosterEntry& node) { return peers_.get_peer(node.id).summary_time == kNever; };
-    if (stored_.version == 0 && std::ranges::any_of(peers_.get_roster().nodes, is_unheard)) {
-      initial_rules_->change_log = initial_rules_->restore_change_log;
-    }
   }
   library_.offer(*initial_rules_);
   RuleSetId id = initial_rules_->id;
@@ -236,7 +192,12 @@ void RuleCoordinator::decide(std::vector<Record>& records) {
 void RuleCoordinator::start_edits() {
   if (stored_.version == 0 || !is_stored_set_newest_ || view_.find_missing_nodes().any()) return;
   // The holder of an abandoned set runs nothing below its number.
-  const bool has_abandoned_set = highest_known_.version > stored_.version;
+  const auto runs_other_content = [this](const RosterEntry& node) {
+    const RuleSetId running = peers_.get_peer(node.id).summary.find_running_rules();
+    return running.version == stored_.version && !running.has_same_content(stored_);
+  };
+  const bool has_abandoned_set =
+      highest_known_.version > stored_.version || std::ranges::any_of(peers_.get_roster().nodes, runs_other_content);
   if (const RuleSet& stored = library_.fetch_content(stored_).rule_set; stored.content) {
     if (!may_replace_stored_set(has_abandoned_set ? stored_time_ : storable_since_)) return;
     return edits_.start_batch(stored, has_abandoned_set ? highest_known_.version + 1 : 0, has_abandoned_set);

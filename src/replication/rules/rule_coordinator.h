@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -20,8 +19,7 @@ namespace seawall::replication {
 /// a push is accepted. A push succeeds once each member runs the set or can no longer be ready without it.
 ///
 /// Invariant: no set undoes the edits of a later view. After a forced recovery, a returning disk may hold such a set
-/// under a higher number. It is abandoned, and the edited set takes a number above it. A restore starts the views
-/// again, so its RestoreMark orders the sets instead.
+/// under the same or a higher number. It is abandoned, and the edited set takes a number above it.
 class RuleCoordinator {
  public:
   /// What this primary has seen of one push. The log forgets its token after 128 later requests.
@@ -56,11 +54,6 @@ class RuleCoordinator {
   [[nodiscard]] bool may_replace_stored_set(Instant wait_start) const;
   /// Returns whether `later` replaces highest_known_ despite its lower number, or nothing until its content is here.
   [[nodiscard]] std::optional<bool> supersedes_highest_rules(const RuleSetId& later);
-  /// Returns whether `earlier` predates a restore after which a client has changed `later`, or nothing until both
-  /// sets are loaded.
-  [[nodiscard]] std::optional<bool> supersedes_by_restore(const RuleSetId& later, const RuleSetId& earlier);
-  /// Returns the sets that storing `returned` would replace.
-  [[nodiscard]] std::set<RuleSetId> list_competing_sets(const RuleSetId& returned) const;
   /// Returns the set from which the history continues, or nothing while that is unknown. It differs from the stored
   /// set if the log has lost it in a recovery.
   [[nodiscard]] std::optional<RuleSetId> find_newest_rules();

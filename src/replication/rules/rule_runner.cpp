@@ -122,6 +122,10 @@ void RuleRunner::update_rules() {
   // A set that came from a peer may be ahead of the log.
   if (running_.version > local_.summary.disk_rules.version) store_if_newer(library_.require(running_));
   update_gate();
+  // A forced recovery has given the number of the running set to other content. The primary then renumbers that.
+  if (running_.version == state.active_rules.version && !running_.has_same_content(state.active_rules)) {
+    local_.ready_rule_version_min = std::max(local_.ready_rule_version_min, running_.version + 1);
+  }
   update_recovery_stall();
   activate_newest();
 }

@@ -170,22 +170,6 @@ ViewChain Store::get_merged_chain() const {
   return chain;
 }
 
-/// Expires the restored sessions that a newer image has expired, or that have had their new timeout under `site_clock`.
-void Store::expire_image_sessions(const ExpiryClock& site_clock) {
-  ExpiryClock clock = table_.get_clock();
-  const Tick horizon_max = clock.tick + kTimeoutTicksMax;  // Exceeds every active_until.
-  for (const auto& [voter, image] : peer_images_) {
-    for (size_t index = 0; index < kTimeoutClassCount; ++index) {
-      Tick& horizon = clock.horizons[index];
-      horizon = std::max(horizon, std::min(image.clock.horizons[index], horizon_max));
-      // An image that is older by a whole timeout has not resubmitted the sessions of this one.
-      const bool was_resubmitted = image.resubmission_tick && image.clock.tick > state_.clock.horizons[index];
-      if (was_resubmitted && site_clock.horizons[index] >= *image.resubmission_tick) horizon = horizon_max;
-    }
-  }
-  table_.set_clock(clock);
-}
-
 /// Makes the table's sessions unconfirmed under the clock of `state`, and decides whether some may be extra.
 void Store::prepare_reload(const ReplicatedState& state) {
   const ViewChain own_chain = get_merged_chain();
@@ -194,22 +178,13 @@ void Store::prepare_reload(const ReplicatedState& state) {
   const bool is_ancestor = state.chain.contains(merged);
   const bool is_other_branch =
       !is_ancestor && merged.view != tip.view && !own_chain.contains(tip) && !state.chain.has_forgotten(merged);
-  // The site has run without the voters' disks, so none of its views has expired or given up these sessions.
-  const bool is_unrelated = has_unrelated_image(state.chain);
-  const bool keeps_image = is_unrelated && has_shared_image();
-  if (is_unrelated) replaced_image_ = UnrelatedImage{.chain = state_.chain, .clock = state_.clock};
-  if (keeps_image) {
-    replaced_image_->resubmission_tick = state.clock.tick;
-    expire_image_sessions(state.clock);
-  }
   if (is_other_branch && phase_ != Phase::kEmpty) {
     report_divergence(fmt::format("version {} is not an ancestor of {}", format_version(merged), format_version(tip)));
-    if (is_from_disk_ && !keeps_image) return discard();
+    if (is_from_disk_) return discard();
   }
   while (!log_.get_tail().empty() && state.chain.contains(log_.get_tail().front().version)) log_.take_first_of_tail();
   // Two branches count their ticks apart, so while a recovery collects this node's sessions, its clock expires none.
-  const bool restarts_timeouts =
-      is_other_branch && (keeps_image || merged > tip || state.awaited_nodes.test(local_id_));
+  const bool restarts_timeouts = is_other_branch && (merged > tip || state.awaited_nodes.test(local_id_));
   truncate_tail(0);
   counts_before_reload_ = get_session_counts();
   table_.reset_for_reload(state.clock, restarts_timeouts);
@@ -244,6 +219,10 @@ void Store::merge_snapshot_part(const SnapshotPart& part) {
   snapshot_version_ = std::max(snapshot_version_, part.version);
 }
 
+void Store::merge_early(ByteView entries) {
+  if (phase_ == Phase::kLoading) try_merge([&] { table_.merge_encoded(entries, false); });
+}
+
 void Store::finish_snapshot() {
   if (phase_ != Phase::kLoading || (merger_ && !try_merge([this] { merger_->finish_merge(); }))) return;
   merger_.reset();
@@ -268,6 +247,13 @@ void Store::restore_ring(uint64_t intact_incarnation) {
     entry.tick = state_.clock.tick;
     log_.append_applied(std::move(entry), last_insert_.index);
   }
+}
+
+void Store::resume_reload(const ReplicatedState& state) {
+  state_.clock = state.clock;
+  table_.reset_for_reload(state.clock, /*restarts_timeouts=*/false);
+  abandoned_chain_ = state.chain;
+  may_have_extra_sessions_ = true;
 }
 
 void Store::adopt_extra_sessions() {
@@ -309,15 +295,6 @@ void Store::report_damaged_memory() {
 void Store::learn_last_insert(const Summary& peer) {
   if (!peer.last_insert || *peer.last_insert >= last_insert_ || !peer.is_verified || !is_verified()) return;
   if (peer.applied >= last_insert_ && has_applied(peer.applied)) last_insert_ = *peer.last_insert;
-}
-
-void Store::compare_image(NodeId voter, const Summary& summary, const std::optional<UnrelatedImage>& replaced_image) {
-  is_image_shared_ |= !summary.was_verified && has_applied(summary.applied);
-  if (!replaced_image) return;
-  const ViewChain& chain = replaced_image->chain;
-  if (!state_.chain.has_view(chain.tip.view) && !chain.has_view(get_applied().view)) return;
-  is_image_shared_ = true;
-  peer_images_[voter] = *replaced_image;
 }
 
 void Store::mark_verified() {

@@ -2,7 +2,6 @@
 
 #include <array>
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <string>
 
@@ -44,16 +43,8 @@ class Store {
   /// only if this process has applied its Leave since the last snapshot.
   [[nodiscard]] uint64_t get_last_member_incarnation(NodeId node) const;
   [[nodiscard]] bool is_from_disk() const { return is_from_disk_; }
-  /// Returns true if this is a restored image, and another voter has restored one of its ancestors or the same version,
-  /// or has replaced an image of the same branch. A restore needs two voters, so these are not the disks of
-  /// machines that were off during one.
-  [[nodiscard]] bool has_shared_image() const { return phase_ == Phase::kRestored && is_image_shared_; }
-  /// Returns true if this is a restored image, and the table with `chain` did not descend from any of its views.
-  [[nodiscard]] bool has_unrelated_image(const ViewChain& chain) const {
-    return phase_ == Phase::kRestored && !chain.may_descend_from(state_.chain);
-  }
-  /// Returns the unrelated image that this process has replaced with a snapshot, if any.
-  [[nodiscard]] const std::optional<UnrelatedImage>& get_replaced_image() const { return replaced_image_; }
+  /// Returns true while an unconfirmed entry may be a session that the snapshot's branch has never had.
+  [[nodiscard]] bool may_have_extra_sessions() const { return may_have_extra_sessions_; }
   /// During a reload, the table counts only the sessions that the snapshot has confirmed, but still serves the others.
   [[nodiscard]] SessionCounts get_session_counts() const;
   [[nodiscard]] const ReplicatedState& get_state() const { return state_; }
@@ -101,12 +92,16 @@ class Store {
   /// Adopts `state`. The table's sessions stay forwarded until the snapshot has reached their partition.
   void start_snapshot(const ReplicatedState& state, bool is_from_disk, SnapshotSize size = {});
   void merge_snapshot_part(const SnapshotPart& part);
+  /// Merges the entries of a batch that the snapshot includes, so that they need not wait for their partitions.
+  void merge_early(ByteView entries);
   void finish_snapshot();
   /// Accepts a disk image whose log has reached `claim`, or discards it.
   void finish_image(const DigestClaim& claim);
   /// After a warm start: fills the ring with the batches that the previous process applied last.
   /// `intact_incarnation` names that process if it was intact at its checkpoint, and is 0 otherwise.
   void restore_ring(uint64_t intact_incarnation);
+  /// Instead, if the previous process died in a reload from `state`: makes the table's entries unconfirmed.
+  void resume_reload(const ReplicatedState& state);
   /// After a warm start: has the table's extra sessions, if any, offered to the filters and resubmitted.
   void adopt_extra_sessions();
   /// Returns true if this node had the claimed digest. A mismatch counts as divergence.
@@ -117,8 +112,6 @@ class Store {
   void scan_next_partition();
   /// A snapshot does not tell which batch last added a session, but a verified `peer` does.
   void learn_last_insert(const Summary& peer);
-  /// Updates has_shared_image() from the summary of another voter, and its get_replaced_image().
-  void compare_image(NodeId voter, const Summary& summary, const std::optional<UnrelatedImage>& replaced_image);
   void mark_verified();
   void mark_intact() { is_intact_ = true; }
   /// Gives up the version. Unless they came from a disk image, the sessions stay, and those that the next snapshot
@@ -135,7 +128,6 @@ class Store {
   template <typename Merge>
   bool try_merge(Merge merge);
   [[nodiscard]] ViewChain get_merged_chain() const;
-  void expire_image_sessions(const ExpiryClock& site_clock);
   void prepare_reload(const ReplicatedState& state);
   void report_divergence(const std::string& reason);
   void abandon_version();
@@ -162,12 +154,8 @@ class Store {
   uint64_t streamed_session_count_ = 0;
   /// The ancestry of the sessions that the table holds in phase kEmpty.
   ViewChain abandoned_chain_;
-  /// An unconfirmed entry may be a session that the snapshot's branch has never had.
   bool may_have_extra_sessions_ = false;
   std::vector<SessionEntry> truncated_entries_;
-  std::optional<UnrelatedImage> replaced_image_;
-  /// The images of this image's branch that other voters have replaced.
-  std::map<NodeId, UnrelatedImage> peer_images_;
   Version verified_version_;
   Version last_insert_;
   /// Nonzero from a node's Leave until its next Join.
@@ -180,7 +168,6 @@ class Store {
   bool was_verified_ = false;
   bool is_intact_ = false;
   bool is_from_disk_ = false;
-  bool is_image_shared_ = false;
   bool has_adopted_extra_sessions_ = false;
 };
 

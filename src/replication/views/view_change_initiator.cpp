@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace seawall::replication {
+namespace {
+
+/// The nodes that a forced recovery gives up may have had recoveries of their own, whose views must all be lower.
+constexpr uint32_t kForcedEpochStep = 1000;
+
+}  // namespace
 
 ViewChangeInitiator::ViewChangeInitiator(Core& core, Subscriber& subscriber, const SnapshotLoader& loader)
     : options_(core.options),
@@ -26,7 +32,7 @@ void ViewChangeInitiator::handle_pre_vote_answer(NodeId source, const PreVoteAns
 void ViewChangeInitiator::handle_fence_answer(NodeId source, const FenceAnswer& answer) {
   view_.record_summary(source, answer.summary);
   if (phase_ != Phase::kFence || answer.summary.fence != view_.get_fence()) return;
-  Answer stored{.summary = answer.summary, .merged = answer.merged, .chain = answer.chain};
+  Answer stored{.summary = answer.summary, .merged = answer.merged};
   for (const ByteView message : answer.uncommitted_batch_messages) {
     decode_batch(message);
     stored.uncommitted.push_back(copy_bytes(message));
@@ -145,8 +151,11 @@ ViewChangeInitiator::Quorum ViewChangeInitiator::classify_quorum() const {
   if (Quorums::is_voter_quorum(count_answers([](const Summary& summary) { return summary.can_vote(); }))) {
     return own_answer->second.summary.can_vote() ? Quorum::kNormal : Quorum::kNone;
   }
+  const SiteData data = assess_site_data(
+      peers_, [this](NodeId node) { return answers_.contains(node) ? &answers_.at(node).summary : nullptr; });
+  if (data != SiteData::kAbsent && clock_.get_now() < forced_until_) return Quorum::kRecovery;
   const bool is_recovery =
-      have_all_answered() || is_proved_complete() || may_start_from_disks() || clock_.get_now() < forced_until_;
+      data == SiteData::kSufficient && (have_all_answered() || is_proved_complete() || may_start_from_disks());
   return is_recovery ? Quorum::kRecovery : Quorum::kNone;
 }
 
@@ -172,10 +181,15 @@ void ViewChangeInitiator::run_pre_vote() {
   // Without a proof, a missing node may hold more than the others, and gets time to start.
   if (is_recovery_ && !has_waited_for_others(is_proved_complete() ? kPeerTimeout : kStallTimeout)) return;
 
-  // Every answer has already raised this node's fence to its own.
-  const View& highest = view_.get_fence();
+  // Every answer has already raised this node's fence to its own. If the images are lost, only rule sets name a view.
+  View highest = view_.get_fence();
+  for (const auto& [node, answer] : answers_) {
+    if (is_recovery_) highest = std::max(highest, answer.summary.disk_rules.view);
+  }
   const uint64_t id = environment_.draw_token();
-  view_.start_election(is_recovery_ ? View{highest.epoch + 1, 0, id} : View{highest.epoch, highest.count + 1, id});
+  const uint32_t epoch_step = clock_.get_now() < forced_until_ ? kForcedEpochStep : 1;
+  view_.start_election(is_recovery_ ? View{highest.epoch + epoch_step, 0, id}
+                                    : View{highest.epoch, highest.count + 1, id});
   enter_phase(Phase::kFence);
 }
 
@@ -197,20 +211,6 @@ void ViewChangeInitiator::run_fence() {
   }
 }
 
-bool ViewChangeInitiator::has_unrelated_table(const Answer& answer) const {
-  if (answer.summary.was_verified || !answer.chain) return false;
-  const bool is_single_image = !answer.merged.is_set();
-  // A node that lacks commits may be more views behind than a chain remembers.
-  const bool is_intact_table_complete = is_proved_complete_ && !have_voters_retained_commits();
-  return std::ranges::any_of(answers_, [&](const auto& item) {
-    const Answer& other = item.second;
-    const bool is_in_use = other.summary.is_intact || (is_single_image && other.summary.is_survivor());
-    if (!is_in_use || !other.summary.stored.is_set() || !other.chain || answer.chain->is_related(*other.chain))
-      return false;
-    return (other.summary.is_intact && is_intact_table_complete) || !answer.chain->has_forgotten(other.chain->tip);
-  });
-}
-
 std::optional<NodeId> ViewChangeInitiator::choose_source() const {
   const auto get_rank = [this](NodeId node) {
     const Summary& summary = answers_.at(node).summary;
@@ -219,7 +219,6 @@ std::optional<NodeId> ViewChangeInitiator::choose_source() const {
   std::optional<NodeId> best;
   for (const auto& [node, answer] : answers_) {
     if (!answer.summary.stored.is_set() || (!is_recovery_ && !answer.summary.is_intact)) continue;
-    if (has_unrelated_table(answer)) continue;
     if (!best || get_rank(node) > get_rank(*best)) best = node;
   }
   return best;
@@ -254,11 +253,7 @@ std::optional<ViewPlan> ViewChangeInitiator::run_fetch() {
       clock_.has_elapsed(source.summary_time, kResponseTimeout) ||
       clock_.has_elapsed(std::max(phase_time_, loader_.get_progress_time()), stall_timeout)) {
     abort();
-    return std::nullopt;
   }
-  // A source reports `needs_snapshot` only if its version is the higher one.
-  const std::optional<ViewChain>& chain = answers_.at(*source_).chain;
-  if (chain && store_.has_unrelated_image(*chain) && !loader_.get_donor()) subscriber_.start_snapshot(source_);
   return std::nullopt;
 }
 

@@ -35,7 +35,7 @@ class ViewChangeInitiator {
   void handle_pre_vote_answer(NodeId source, const PreVoteAnswer& answer);
   void handle_fence_answer(NodeId source, const FenceAnswer& answer);
   void handle_hand_over(const HandOver& hand_over);
-  /// Until `deadline`, any two voters may start a recovery view.
+  /// Until `deadline`, any two voters may start a recovery view, unless SiteData is absent.
   void force_recovery(Instant deadline) { forced_until_ = deadline; }
   /// Returns a plan when this node has become the primary.
   std::optional<ViewPlan> advance_view_change();
@@ -49,7 +49,6 @@ class ViewChangeInitiator {
     Instant request_time;
     Version merged;
     std::vector<SharedBytes> uncommitted;
-    std::optional<ViewChain> chain;
   };
 
   void enter_phase(Phase phase);
@@ -71,9 +70,6 @@ class ViewChangeInitiator {
   /// Returns true once a recovery has waited long enough for the nodes that have not answered.
   bool has_waited_for_others(Duration interval);
   [[nodiscard]] std::optional<NodeId> choose_source() const;
-  /// Returns true if `answer` names a restored table that shares no view with that of an intact voter, or a single
-  /// image that shares none with that of a survivor. Their epochs are not comparable, and the other table is in use.
-  [[nodiscard]] bool has_unrelated_table(const Answer& answer) const;
   /// Returns true if this node now stores all that `source` does.
   bool adopt_tail(const Answer& source);
   /// Returns the nodes that did not answer, or that hold sessions or rules which this voter has not adopted.

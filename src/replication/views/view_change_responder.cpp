@@ -35,7 +35,7 @@ void ViewChangeResponder::handle_fence(NodeId source, const Fence& fence) {
   if (fence.is_recovery && store_.get_stored().view != fence.summary.fence) view_.enter_recovery();
 
   FenceAnswer answer{.summary = local_.summarize(), .chain = store_.get_state().chain};
-  if (!store_.is_from_disk() || store_.has_shared_image()) {
+  if (!store_.is_from_disk()) {
     answer.merged = std::max(store_.get_merged(), store_.get_stored());
   }
   for (const LogEntry& entry : store_.get_log().get_tail())
@@ -51,11 +51,10 @@ void ViewChangeResponder::update_intact_state() {
     confirmed_version_.reset();
   }
   if (!peers_.is_voter(peers_.get_local_id())) return;
-  if (store_.get_phase() == Store::Phase::kRestored) {
-    for (const NodeId voter : peers_.get_voters()) {
-      const Peer& peer = peers_.get_peer(voter);
-      if (voter != peers_.get_local_id()) store_.compare_image(voter, peer.summary, peer.replaced_image);
-    }
+  if (!store_.was_verified() && !local_.awaits_data) {
+    const NodeCounts reachable = peers_.count_nodes([this](NodeId node) { return peers_.is_reachable(node); });
+    local_.awaits_data =
+        peers_.get_quorums().has_all_voters(reachable) && local_.assess_reachable_data() == SiteData::kAbsent;
   }
   if (view_.is_in_recovery() && store_.is_verified() && store_.get_applied().view == view_.get_fence()) {
     // From here on it acknowledges as an intact voter, so losing its table again also loses that right.

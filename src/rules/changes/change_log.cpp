@@ -129,12 +129,6 @@ bool ChangeLog::has_policy_record() const {
   return std::ranges::count(records, ChangeKind::kPolicy, &ChangeRecord::kind) != 0;
 }
 
-bool ChangeLog::has_requested_change() const {
-  return std::ranges::any_of(records, [](const ChangeRecord& record) {
-    return !record.summary.empty() && !record.summary.starts_with(kExpirySummaryPrefix);
-  });
-}
-
 const ChangeRecord* ChangeLog::find_record(uint64_t version) const {
   const auto record = std::ranges::find(records, version, &ChangeRecord::version);
   return record == records.end() ? nullptr : &*record;

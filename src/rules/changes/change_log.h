@@ -59,7 +59,7 @@ struct ChangeLog {
   uint64_t unrecorded_version = 1;
   /// The Origin::restored_version of each listed hash whose edit a rollback has restored.
   std::map<uint64_t, uint64_t> restored_versions_by_hash;
-  /// When a forced recovery started this log from `rules.toml`, in seconds since 1970, or else 0.
+  /// Only copied: a node of the previous release orders the sets of its restores by it.
   int64_t restore_time = 0;
 
   void add_record(ChangeRecord record);
@@ -83,8 +83,6 @@ struct ChangeLog {
   /// Returns `hashes`, sorted, with all identities of each renamed server that has one among them.
   std::vector<uint64_t> expand_identities(std::vector<uint64_t> hashes) const;
   bool has_policy_record() const;
-  /// Returns whether a record is of a client's request, and not of the expiry of a rule.
-  bool has_requested_change() const;
   /// Returns the record of `version`, or null.
   const ChangeRecord* find_record(uint64_t version) const;
   /// Returns whether `earlier`, the log of a lower version, records a change that never took effect by this log.

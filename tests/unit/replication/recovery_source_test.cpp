@@ -43,28 +43,5 @@ TEST(RecoverySource, PrimaryWithAnUnacknowledgedRosterChangeAwaitsTheThirdVoter)
   EXPECT_TRUE(wait_until_ready(cluster, 4, 5s));
 }
 
-TEST(RecoverySource, VotersWithUnrelatedImagesRecoverFromADrainedVoter) {
-  TestCluster cluster{3, 2};
-  cluster.start_all();
-  for (int restart_count = 0; restart_count < 2; ++restart_count) {  // Each restart raises the epoch of the images.
-    for (const NodeId voter : {0, 1, 2}) cluster.start_node(voter);
-    ASSERT_TRUE(cluster.run_until([&] { return cluster.are_all_ready(); }));
-  }
-  cluster.run_for(1s);
-  const std::vector<SharedBytes> image = cluster.get_node(0).get_image();
-  cluster.nodes.clear();
-  cluster.start_all();
-  cluster.run_for(1s);
-  const auto drain = [](Replica& replica, RequestId id, Instant now) { replica.start_drain(id, false, now); };
-  ASSERT_EQ(cluster.run_request(2, drain).outcome, RequestOutcome::kSucceeded);
-
-  for (const NodeId voter : {0, 1}) {
-    TestNode& node = cluster.start_node(voter);
-    for (const SharedBytes& record : image) ASSERT_TRUE(node.replica.restore_record(*record));
-  }
-  const bool has_recovered = wait_until_ready(cluster, 0, 20s);
-  EXPECT_TRUE(has_recovered);
-}
-
 }  // namespace
 }  // namespace seawall::replication

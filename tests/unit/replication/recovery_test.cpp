@@ -250,6 +250,23 @@ TEST_F(RecoveryTest, OutdatedFilterWithAWrongTableRefutesNoDiskImage) {
   EXPECT_EQ(voter.get_status().counts.total, 10);
 }
 
+TEST_F(RecoveryTest, StalledTransferNamesItsStepAndDonor) {
+  const auto stall_transfers = [&](Duration duration) {
+    for (const auto& [id, node] : cluster.nodes) node->bulk_resume_time = cluster.now + duration;
+  };
+  stall_transfers(10s);
+  const TestNode& filter = cluster.start_node(3);
+  cluster.run_for(1s);
+  for (int step = 0; step < 500; ++step, cluster.run_for(7ms)) {  // Includes the moments between two attempts.
+    ASSERT_THAT(get_reason(3), HasSubstr("waiting for the start of a snapshot from node-"));
+  }
+  ASSERT_TRUE(cluster.run_until([&] { return filter.get_status().snapshot_fraction.has_value(); }, 20s));
+  const std::string donor = get_name(filter.get_status().upstream.value());
+  stall_transfers(10s);
+  cluster.run_for(1s);
+  EXPECT_THAT(get_reason(3), testing::ContainsRegex("stalled for .* partition 1 of [0-9]+ from " + donor));
+}
+
 TEST_F(RecoveryTest, InterruptedSnapshotNamesItsDonor) {
   const TestNode& filter = cluster.start_node(3);
   ASSERT_TRUE(cluster.run_until([&] { return filter.get_status().snapshot_fraction.has_value(); }));

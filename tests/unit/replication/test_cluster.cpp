@@ -73,7 +73,6 @@ void TestNode::load_rules(const RuleSet& rule_set) {
   inputs_.emplace_back([this, rule_set](Instant) {
     const auto limits =
         rule_set.content->empty() || !can_load_rules ? nullptr : std::make_shared<SessionLimits>(cluster_.limits);
-    if (limits) limits->restore = cluster_.read_restore_mark(rule_set);
     replica.on_rules_loaded(rule_set.id, limits, "the rule set is empty");
   });
 }
@@ -119,6 +118,7 @@ TestCluster::TestCluster(size_t voter_count, size_t filter_count) {
                                     "node-" + std::to_string(index)});
   }
   options.max_sessions = 1000;
+  options.bootstrap_deadline = Instant::max();
   options.initial_rules = RuleSet{.id = {.version = 1}, .content = std::make_shared<const Bytes>(1)};
   limits.timeouts.fill(10s);
 }

@@ -122,7 +122,6 @@ class TestCluster {
   /// The options of the next node to start. A rule set is valid unless its content is empty.
   ReplicaOptions options;
   SessionLimits limits;
-  std::function<RestoreMark(const RuleSet&)> read_restore_mark = [](const RuleSet&) { return RestoreMark{}; };
   /// If set, it replaces the one-byte edits of TestNode::edit_rules.
   std::function<RuleEditOutcome(const RuleEditBatch&)> batch_editor;
   std::map<NodeId, std::unique_ptr<TestNode>> nodes;

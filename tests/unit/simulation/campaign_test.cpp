@@ -51,6 +51,16 @@ TEST(Campaign, FurtherSeedsHaveNoViolation) {
   EXPECT_EQ(result.violating_run_count, 0) << format_campaign(result);
 }
 
+TEST(Campaign, SeedsWithTwoRoutersAndRestoresHaveNoViolation) {
+  const CampaignResult result = run_campaign({.first_seed = 10'001,
+                                              .seed_count = 500,
+                                              .thread_count = std::max(1U, std::thread::hardware_concurrency()),
+                                              .is_extended = true});
+  EXPECT_EQ(result.violating_run_count, 0) << format_campaign(result);
+  EXPECT_GT(result.restore_count, 10);
+  EXPECT_LT(result.invalid_run_count, 100);
+}
+
 // Filter 6 diverges when it resumes, and then reads the batches of 12 s before its snapshot starts.
 TEST(Campaign, NodesWhoseClocksStoppedReviveNoSession) {
   expect_no_violation(generate_scenario(51'010'839), "pause-with-clock {1,5,6}");
@@ -67,9 +77,9 @@ TEST(Campaign, SessionIsEstablishedInTimeAfterThePrimaryLosesPower) {
   EXPECT_NONFATAL_FAILURE(expect_no_violation(generate_scenario(52'000'895), "power-loss {}+primary"), "has_violation");
 }
 
-// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+// Voter 0 gets the newest inserts beside a snapshot that includes them, and is then paused with its clock.
 TEST(Campaign, VoterWhoseClockStoppedRevivesNoSession) {
-  EXPECT_NONFATAL_FAILURE(expect_no_violation(generate_scenario(91'004'452), "pause-with-clock {0}"), "has_violation");
+  expect_no_violation(generate_scenario(91'004'452), "pause-with-clock {0}");
 }
 
 // The primary's clock rate is 200%, and a ready filter receives the activation before the rule set's content.

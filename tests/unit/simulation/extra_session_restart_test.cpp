@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/simulation/scenario_generator.h"
@@ -33,7 +32,7 @@ TEST(ExtraSessionRestart, SecondWarmRestartKeepsTheExtraSessions) {
   EXPECT_TRUE(has_session);
 }
 
-/// A known issue of the README. The holder is killed in the reload that follows its first restart.
+/// The holder is killed in the reload that follows its first restart.
 TEST(ExtraSessionRestart, CrashDuringAReloadKeepsTheSessionsOfTheOnlyHolder) {
   constexpr size_t kStaleTracker = 2;
   constexpr size_t kHolder = 3;
@@ -61,7 +60,7 @@ TEST(ExtraSessionRestart, CrashDuringAReloadKeepsTheSessionsOfTheOnlyHolder) {
   simulation.run_scenario();
   ASSERT_TRUE(was_only_holder);
   ASSERT_TRUE(serves_after_crash);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_session), "has_session");
+  EXPECT_TRUE(has_session);
 }
 
 /// The holder is down while the majority expires session 0. With `meets_stale_tracker`, the tracker that has

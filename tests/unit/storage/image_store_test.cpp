@@ -28,52 +28,6 @@ TEST_F(ImageStoreTest, OldImageServesUntilTheNewOneIsCommitted) {
   EXPECT_THAT(disk.list_files(), ElementsAre("image"));
 }
 
-replication::SharedBytes encode_snapshot_start(uint64_t view_id) {
-  return replication::encode_message(
-      replication::SnapshotStart{.state = replication::make_initial_state({}, Tick{}, 1000, view_id)});
-}
-
-TEST_F(ImageStoreTest, UnrelatedImageSurvivesAFailureAtEachStepOfItsReplacement) {
-  images.append_record(1, *encode_snapshot_start(0xa));
-  images.commit_image(1);
-  images.close_image(1);
-  const auto original_files = disk.files;
-  replication::ImageId image = 1;
-  for (size_t write_count = 0; write_count <= 4; ++write_count) {
-    disk.files = original_files;
-    problems.clear();
-    for (const size_t remaining_count : {write_count, simulation::MemoryFileSystem::kUnlimitedWrites}) {
-      disk.remaining_write_count = remaining_count;
-      images.append_record(++image, *encode_snapshot_start(0xb));
-      images.commit_image(image);
-      images.close_image(image);
-      disk.lose_power(random);
-    }
-    const std::string kept_name = "image-unrelated-000000000000000a-1";
-    ASSERT_THAT(disk.list_files(), ElementsAre("image", kept_name)) << write_count;
-    EXPECT_EQ(disk.files.at(kept_name).content, original_files.at("image").content);
-    EXPECT_THAT(problems, ElementsAre(testing::HasSubstr(kept_name)));
-  }
-}
-
-TEST_F(ImageStoreTest, RewriteAfter64ViewsKeepsNoCopyOfTheImage) {
-  replication::SnapshotStart start{.state = replication::make_initial_state({}, Tick{}, 1000, 0xa)};
-  replication::ViewChain& chain = start.state.chain;
-  images.append_record(1, *replication::encode_message(start));
-  images.commit_image(1);
-  for (uint32_t view_count = 1; view_count <= replication::ViewChain::kLinkCountMax; ++view_count) {
-    replication::Batch batch;
-    batch.previous = chain.tip;
-    batch.version = {.view = {.epoch = 1, .count = view_count, .id = view_count}, .index = chain.tip.index + 1};
-    images.append_record(1, *replication::encode_message(batch));
-    chain.extend(batch.version);
-  }
-  images.sync_images();
-  images.append_record(2, *replication::encode_message(start));
-  images.commit_image(2);
-  EXPECT_THAT(disk.list_files(), ElementsAre("image"));
-}
-
 TEST_F(ImageStoreTest, PowerLossLeavesAPrefixThatIncludesTheSyncedRecords) {
   std::vector<std::string> written;
   for (int index = 0; index < 20; ++index) {

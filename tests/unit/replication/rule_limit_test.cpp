@@ -1,6 +1,5 @@
-// Each test shows a known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+// Limit 2 of docs/promises.md for rule sets.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/replication/test_cluster.h"
@@ -8,7 +7,7 @@
 namespace seawall::replication {
 namespace {
 
-TEST(KnownRuleIssues, FilterWithAnEmptyDiskRunsNoOlderRulesWhileEveryHolderIsCutOff) {
+TEST(RuleLimit, FilterWithAnEmptyDiskIsOnlyDegradedOnOlderRulesUntilItReachesAHolder) {
   constexpr NodeId kRestartedFilter = 3;
   constexpr NodeId kStaleFilter = 6;
   TestCluster cluster{3, 4};
@@ -34,11 +33,13 @@ TEST(KnownRuleIssues, FilterWithAnEmptyDiskRunsNoOlderRulesWhileEveryHolderIsCut
     for (const NodeId holder : holders) cluster.cut_link(node, holder);
   }
   const TestNode& filter = cluster.start_node(kRestartedFilter);
-  const bool runs_older_rules = cluster.run_until([&] {
-    const Status status = filter.get_status();
-    return status.health != Health::kDown && status.running_rule_version < 3;
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(runs_older_rules), "runs_older_rules");
+  ASSERT_TRUE(cluster.run_until([&] { return filter.get_status().health != Health::kDown; }));
+  EXPECT_FALSE(cluster.run_until([&] { return filter.get_status().health != Health::kDegraded; }));
+  EXPECT_EQ(filter.get_status().running_rule_version, 2);
+
+  cluster.cut_links.erase({kRestartedFilter, holders[2]});
+  cluster.cut_links.erase({holders[2], kRestartedFilter});
+  EXPECT_TRUE(cluster.run_until([&] { return filter.get_status().running_rule_version == 3; }, 500ms));
 }
 
 }  // namespace

@@ -1,5 +1,4 @@
-// Each test shows a known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
-#include <gtest/gtest-spi.h>
+// Faults that destroy every copy of some state, and the limits of docs/promises.md that they reach.
 #include <gtest/gtest.h>
 
 #include "tests/simulation/scenario_generator.h"
@@ -20,35 +19,33 @@ bool detect_finding(Fault fault, Finding finding, std::string_view text) {
     Random random(fault.seed);
     complete_scenario(scenario, random);
     const Findings findings = Simulation(scenario).run_scenario().findings;
+    EXPECT_FALSE(has_violation(findings)) << format_scenario(scenario);
     if (findings.contains(finding) && findings.at(finding).find(text) != std::string::npos) return true;
   }
   return false;
 }
 
-TEST(KnownStateLoss, PowerLossOfTheWholeSiteLosesNoSession) {
-  const bool is_lost =
-      detect_finding({FaultKind::kPowerLoss, 2s, 300ms, kAllNodes}, Finding::kLimitStateLost, "lacks session");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost), "is_lost");
+// Every other loss is a violation, and the checker excuses only sessions that no voter has had the time to sync.
+TEST(StateLoss, PowerLossOfTheWholeSiteLosesOnlyUnsyncedSessions) {
+  EXPECT_TRUE(detect_finding({FaultKind::kPowerLoss, 2s, 300ms, kAllNodes}, Finding::kLimitStateLost, "lacks session"));
 }
 
-TEST(KnownStateLoss, NoOlderRulesRunAfterEveryCopyIsLost) {
+TEST(StateLoss, NoOlderRulesRunAfterEveryCopyIsLost) {
   const Fault fault{
       .kind = FaultKind::kPowerLoss, .start = 6s, .duration = 300ms, .nodes = kAllNodes, .disk = DiskState::kEmpty};
-  const bool runs_older_rules = detect_finding(fault, Finding::kLimitStateLost, "version");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(runs_older_rules), "runs_older_rules");
+  EXPECT_FALSE(detect_finding(fault, Finding::kLimitStateLost, "version"));
 }
 
 // Voter 6 is added and keeps running, while all other nodes restart from disks whose roster lacks it.
-TEST(KnownStateLoss, OldDisksAwaitAVoterThatWasAddedLater) {
+TEST(StateLoss, OldDisksRecoverWithoutAVoterThatWasAddedLater) {
   const Scenario scenario = generate_scenario(502'490);
   ASSERT_NE(format_scenario(scenario).find("add-node {6} start=8900"), std::string::npos);
   const Findings findings = Simulation(scenario).run_scenario().findings;
-  const bool is_lost = findings.contains(Finding::kSessionMissing) || findings.contains(Finding::kRuleRollback);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost), "is_lost");
+  EXPECT_TRUE(findings.contains(Finding::kSessionMissing) || findings.contains(Finding::kRuleRollback));
 }
 
 // A bit flips in the table of voter 1, while all other nodes are off. They return with old disks.
-TEST(KnownStateLoss, DamagedOnlyHolderKeepsItsIntactSessions) {
+TEST(StateLoss, DamagedOnlyHolderKeepsItsIntactSessions) {
   const Scenario scenario = generate_scenario(910'082);
   ASSERT_NE(format_scenario(scenario).find("flip-bits {1} start=3318"), std::string::npos);
   EXPECT_FALSE(Simulation(scenario).run_scenario().findings.contains(Finding::kEarlyExpiry));

@@ -1,0 +1,225 @@
+// A cluster has one history, whichever data directories its nodes start with.
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "tests/unit/replication/test_cluster.h"
+
+namespace seawall::replication {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr NodeId kVoterCount = 3;
+constexpr NodeId kLastFilter = 4;
+constexpr size_t kStoredCount = 10;
+
+class SiteDataTest : public testing::Test {
+ protected:
+  struct Disk {
+    std::optional<RuleSet> rules;
+    std::vector<SharedBytes> image;
+  };
+
+  void SetUp() override {
+    cluster.limits.timeouts.fill(60s);
+    cluster.start_all();
+    cluster.options.bootstrap_deadline = Instant::min();
+    cluster.run_for(500ms);
+  }
+  void save_disks() {
+    cluster.run_for(1s);
+    for (const auto& [id, node] : cluster.nodes) {
+      disks.at(id) = {node->running_rules, id < kVoterCount ? node->get_image() : std::vector<SharedBytes>{}};
+    }
+  }
+  void start_node(NodeId id, const Disk& disk) {
+    cluster.options.stored_rules = disk.rules;
+    TestNode& node = cluster.start_node(id);
+    for (const SharedBytes& record : disk.image) ASSERT_TRUE(node.replica.restore_record(*record));
+  }
+  /// Restarts every node, and only `mounted_nodes` with their disks.
+  void restart_site(const std::set<NodeId>& mounted_nodes) {
+    for (NodeId id = 0; id <= kLastFilter; ++id) start_node(id, mounted_nodes.contains(id) ? disks.at(id) : Disk{});
+  }
+  void run_edit(uint8_t value) {
+    const RequestResult result = cluster.run_request(3, [&](Replica& replica, RequestId id, Instant now) {
+      replica.edit_rules(id, std::make_shared<const Bytes>(1, value), now);
+    });
+    ASSERT_EQ(result.outcome, RequestOutcome::kSucceeded);
+  }
+  void expect_wait(const std::string& command) {
+    cluster.run_for(5s);
+    for (const auto& [id, node] : cluster.nodes) {
+      EXPECT_EQ(node->get_status().health, Health::kDown);
+      EXPECT_THAT(node->get_status().unready_reason, HasSubstr(command));
+    }
+  }
+  void expect_state(size_t session_count, const Bytes& content) {
+    ASSERT_TRUE(cluster.run_until([this] { return cluster.are_all_ready(); }));
+    for (const auto& [id, node] : cluster.nodes) {
+      EXPECT_EQ(node->table.get_counts().total, session_count);
+      EXPECT_EQ(*node->running_rules.content, content);
+    }
+  }
+  /// The last filter alone keeps `edits`, and the operator forces a recovery without it.
+  void abandon_edits(const Bytes& edits) {
+    save_disks();
+    for (const uint8_t value : edits) run_edit(value);
+    disks.at(kLastFilter).rules = cluster.get_node(kLastFilter).running_rules;
+    restart_site({0, 1, 2, 3});
+    cluster.kill_node(kLastFilter);
+    cluster.run_for(1s);
+    ASSERT_EQ(cluster.run_request(0, &Replica::force_recovery).outcome, RequestOutcome::kSucceeded);
+    expect_state(0, {0});
+  }
+
+  TestCluster cluster{kVoterCount, 2};
+  std::array<Disk, kLastFilter + 1> disks;
+};
+
+TEST_F(SiteDataTest, SiteWithoutVoterDataStartsNoHistoryEvenIfForced) {
+  save_disks();
+  for (const std::set<NodeId>& mounted_nodes : {std::set<NodeId>{}, {3, 4}}) {
+    restart_site(mounted_nodes);
+    cluster.start_request(0, &Replica::force_recovery);
+    expect_wait("no stored data on node-0, node-1, node-2");
+    EXPECT_THAT(cluster.run_request(1, &Replica::force_recovery).message, HasSubstr("seawall restore"));
+  }
+}
+
+TEST_F(SiteDataTest, BootstrapNeedsTheUnexpiredPermitsOfTwoVoters) {
+  restart_site({});
+  cluster.get_node(0).replica.permit_bootstrap(cluster.now);
+  expect_wait("seawall cluster bootstrap");
+  cluster.run_for(1min);
+  cluster.get_node(1).replica.permit_bootstrap(cluster.now);
+  expect_wait("seawall cluster bootstrap");
+  cluster.get_node(2).replica.permit_bootstrap(cluster.now);
+  expect_state(0, {0});
+}
+
+TEST_F(SiteDataTest, VolumesReturnInAnyOrderWithoutALossOrARevival) {
+  constexpr size_t kLiveCount = 3;
+  ASSERT_EQ(cluster.insert_sessions(kStoredCount, ProofLevel::kStrong), kStoredCount);
+  save_disks();
+  const Disk outdated_disk = disks.at(2);
+  cluster.run_for(123s);
+  ASSERT_EQ(cluster.insert_sessions(kLiveCount, ProofLevel::kStrong), kLiveCount);
+  run_edit(1);
+  save_disks();
+  disks.at(2) = outdated_disk;
+  std::array<NodeId, kVoterCount> order{0, 1, 2};
+  do {
+    for (const std::set<NodeId>& mounted_nodes : {std::set<NodeId>{}, {3, 4}}) {
+      SCOPED_TRACE(testing::PrintToString(std::pair(order, mounted_nodes)));
+      restart_site(mounted_nodes);
+      cluster.run_for(1s);
+      start_node(order[0], disks.at(order[0]));
+      expect_wait("seawall cluster recover");
+      for (const NodeId voter : {order[1], order[2]}) {
+        start_node(voter, disks.at(voter));
+        expect_state(kLiveCount, {0, 1});
+      }
+    }
+  } while (std::ranges::next_permutation(order).found);
+  cluster.run_for(59s);
+  expect_state(kLiveCount, {0, 1});
+  cluster.run_for(63s);
+  expect_state(0, {0, 1});
+}
+
+TEST_F(SiteDataTest, SingleImageStartsTheSiteBesideTheFiltersRulesOrIfForced) {
+  ASSERT_EQ(cluster.insert_sessions(kStoredCount, ProofLevel::kStrong), kStoredCount);
+  run_edit(1);
+  save_disks();
+  restart_site({2, 3, 4});
+  expect_state(kStoredCount, {0, 1});
+  for (NodeId voter = 0; voter < kVoterCount; ++voter) {
+    restart_site({2});
+    expect_wait("seawall cluster recover");
+    ASSERT_EQ(cluster.run_request(voter, &Replica::force_recovery).outcome, RequestOutcome::kSucceeded);
+    expect_state(kStoredCount, {0, 1});
+  }
+}
+
+TEST_F(SiteDataTest, ImageThatIs70ViewsOldRevivesAndDelaysNothingWhileAnotherVoterIsDown) {
+  ASSERT_EQ(cluster.insert_sessions(kStoredCount, ProofLevel::kStrong), kStoredCount);
+  save_disks();
+  cluster.run_for(123s);
+  for (int view_count = 0; view_count < 70; ++view_count) {
+    cluster.start_node(cluster.get_primary());
+    cluster.run_for(1s);
+  }
+  const NodeId missing_voter = (cluster.get_primary() + 1) % kVoterCount;
+  const NodeId returning_voter = (missing_voter + 1) % kVoterCount;
+  cluster.kill_node(missing_voter);
+  cluster.run_for(5s);
+  start_node(returning_voter, disks.at(returning_voter));
+  expect_state(0, {0});
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
+}
+
+TEST_F(SiteDataTest, VotersWithRulesButNoImageContinueTheEpochs) {
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    save_disks();
+    restart_site({0, 1, 2, 3, 4});
+    expect_state(0, {0});
+  }
+  run_edit(1);
+  save_disks();
+  for (Disk& disk : disks) disk.image.clear();
+  restart_site({0, 1, 2, 3, 4});
+  expect_state(0, {0, 1});
+  EXPECT_GT(cluster.get_node(0).get_status().version.view.epoch, disks.at(0).rules.value().id.view.epoch);
+}
+
+TEST_F(SiteDataTest, EditsSurviveACrashOfTheirOnlyHolderAfterAForcedRecovery) {
+  abandon_edits({1, 2});
+  start_node(kLastFilter, disks.at(kLastFilter));
+  cluster.get_node(kLastFilter).bulk_resume_time = cluster.now + 1h;
+  cluster.run_for(1s);
+  cluster.kill_node(kLastFilter);
+  cluster.run_for(5s);
+  start_node(kLastFilter, disks.at(kLastFilter));
+  cluster.run_for(5s);
+  expect_state(0, {0, 1, 2});
+}
+
+TEST_F(SiteDataTest, EditAfterAForcedRecoveryOutranksTheSetsOfLaterEpochsThatItGaveUp) {
+  save_disks();
+  const auto old_disks = disks;
+  for (const uint8_t value : {1, 2, 3}) {
+    restart_site({0, 1, 2, 3, 4});
+    run_edit(value);
+    save_disks();
+  }
+  cluster.kill_node(kLastFilter);
+  for (NodeId id = 0; id < kLastFilter; ++id) start_node(id, old_disks.at(id));
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.run_request(0, &Replica::force_recovery).outcome, RequestOutcome::kSucceeded);
+  run_edit(4);
+  start_node(kLastFilter, disks.at(kLastFilter));
+  cluster.run_for(5s);
+  expect_state(0, {0, 4});
+}
+
+TEST_F(SiteDataTest, FilterThatKeptRunningAnAbandonedSetIsNeverReadyUnderItsReusedNumber) {
+  save_disks();
+  run_edit(1);
+  auto paused = cluster.nodes.extract(kLastFilter);
+  for (NodeId id = 0; id < kLastFilter; ++id) start_node(id, disks.at(id));
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.run_request(0, &Replica::force_recovery).outcome, RequestOutcome::kSucceeded);
+  expect_state(0, {0});
+  run_edit(2);
+  const TestNode& filter = *cluster.nodes.insert(std::move(paused)).position->second;
+  ASSERT_EQ(filter.running_rules.id.version, cluster.get_node(0).running_rules.id.version);
+  expect_state(0, {0, 2});
+  EXPECT_EQ(filter.running_rules.id.version, 3);
+}
+
+}  // namespace
+}  // namespace seawall::replication
