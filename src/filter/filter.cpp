@@ -71,7 +71,7 @@ void Filter::begin_batch(const BatchContext& context) {
   challenged_count_ = 0;
   admission_.clear_new_flows();
   if (context.local_bypass || context.rules == nullptr) return;
-  limiter_.begin_batch(context.now, context.filters_in_use);
+  limiter_.begin_batch(context.now, context.filters_in_use, context.share_start);
   admission_.begin_batch(context);
   session_cap_.begin_batch(context);
   rule_counters_.select_rules(*context.rules);
@@ -194,7 +194,8 @@ void Filter::cap_sessions(const rules::RuleSet& rules) {
   const auto cap_session = [&](size_t position, bool is_sampled) {
     const PacketState& packet = get_state(*hits_[position]);
     if (packet.fragment != Fragment::kNone) return;  // charge_group charges its whole datagram.
-    if (!session_cap_.is_capped(packet, {packet.flow_hash, get_proof(packet), packet.destination_port}, is_sampled))
+    if (session_cap_.try_charge_packets(packet, {packet.flow_hash, get_proof(packet), packet.destination_port},
+                                        is_sampled))
       return;
     verdicts_[packet.index] = apply_mode({Reason::kSessionCap}, rules.find_prefix(packet.destination));
   };

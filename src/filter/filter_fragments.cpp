@@ -117,8 +117,8 @@ Verdict Filter::charge_group(const FragmentGroup& group, const BatchContext& con
                       .fragment = Fragment::kLater};
   if (first.proof != ProofLevel::kNone) {
     const SessionPackets packets{first.flow_hash, first.proof, first.server_port, group.fragment_count};
-    return {session_cap_.is_capped(packet, packets, cap_countdown_.select_next()) ? Reason::kSessionCap
-                                                                                  : Reason::kEstablished};
+    return {session_cap_.try_charge_packets(packet, packets, cap_countdown_.select_next()) ? Reason::kEstablished
+                                                                                           : Reason::kSessionCap};
   }
   if (first.verdict.reason != Reason::kAllowRule) {
     return {admission_.admit_later_fragments(packet, group.later_fragment_count, first.verdict.reason)};

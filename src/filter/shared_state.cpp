@@ -10,18 +10,18 @@ constexpr uint32_t kUnusedAnswerCountMax = 32;
 
 FlowCache::Entry make_entry(const Hint& hint, const AddressIndex& address_index) {
   using EntryKind = FlowCache::EntryKind;
-  // The weights order them for eviction: an active flow is a player, and the other filter's flow may be a flood's.
+  // The load levels order them for eviction: an active flow is a player, and the other filter's flow may be a flood's.
   switch (hint.kind) {
     case HintKind::kActiveFlow: {
       // A weak session is no evidence here, because whoever forges active flows forges those too.
       const bool is_known = address_index.find(address_index.hash_remote(hint.key.remote)) != PairLevel::kNone;
-      return {
-          EntryKind::kActiveFlow, {is_known ? Rank::kKnownAddress : Rank::kRetry, 0}, FlowCache::kHandshakePacketCount};
+      return {EntryKind::kActiveFlow, is_known ? Rank::kKnownAddress : Rank::kRetry, 0,
+              FlowCache::kHandshakePacketCount};
     }
     case HintKind::kExpectedReply:
-      return {EntryKind::kExpectedReply, {Rank::kKnownAddress, 1}};
+      return {EntryKind::kExpectedReply, Rank::kKnownAddress, 1};
     default:
-      return {EntryKind::kProvisional, {std::min(Rank{hint.rank}, Rank::kOverAllowance), 2}};
+      return {EntryKind::kProvisional, std::min(Rank{hint.rank}, Rank::kOverAllowance), 2};
   }
 }
 

@@ -98,7 +98,7 @@ struct SharedState {
   EntryPrefilter entry_prefilter;
   HugeArray<SketchLine> hint_lines{2048};
   /// Only for expected replies and active flows, and small enough for the processor's cache. It serves the packets that
-  /// start no provisional flow: those to closed ports and from reflectors.
+  /// need a hint: those to closed ports, and those from reflector ports in an overload.
   EntryPrefilter hint_prefilter{{hint_lines.data(), hint_lines.size()}};
   BudgetTable budgets;
   JoinCreditTable join_credits;
@@ -123,6 +123,7 @@ struct BatchContext {
   OverloadLevel overload_level = OverloadLevel::kNone;
   Endpoint next_hop;            ///< Of the batch. A held fragment keeps it.
   bool holds_fragments = true;  ///< False for packets that are only explained.
+  Instant share_start;          ///< Since when this filter has had its share of the budgets.
 };
 
 /// Returns what becomes of `verdict` for a destination in `prefix`, which is null if the destination is unprotected.

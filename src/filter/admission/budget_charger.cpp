@@ -3,11 +3,9 @@
 namespace seawall::filter {
 namespace {
 
-// A service's packet budget serves the stages of a flow in this order, and within a stage the flows by their rank. So
-// a flow is admitted only if its handshake can finish, and an admitted attacker starves neither handshakes nor players.
-constexpr Rank kHandshakeStage = Rank::kVerified;
-constexpr Rank kFirstPacketStage = Rank::kKnownAddress;
-constexpr Rank kRunningStage = Rank::kRetry;
+/// A service's packet budget serves the stages of a flow in this order. So a flow is admitted only if its handshake can
+/// finish, and an admitted attacker starves neither handshakes nor players.
+enum class FlowStage : uint8_t { kHandshake, kFirstPacket, kRunning };
 
 /// Real flows are confirmed within their handshake, so those that are not get only a fifth of the site's budgets. Flows
 /// that repeat for ever then cannot make new ones contend at other servers.
@@ -18,10 +16,13 @@ constexpr uint32_t kQuietServiceRateMax = 128;
 
 constexpr uint64_t kQuietPortKeyBit = uint64_t{1} << 63;
 
-Priority make_stage_priority(Rank stage, Rank flow_rank) {
-  if (flow_rank == Rank::kUnranked) return {stage, kWeightMax};
-  if (flow_rank >= Rank::kOverAllowance) return {Rank::kFirstAttempt, static_cast<Weight>(stage)};
-  return {stage, static_cast<Weight>(flow_rank)};
+/// Orders packets by stage and then by `flow_rank`, except that all stages of flows above their allowance go last.
+constexpr Priority make_stage_priority(FlowStage stage, Rank flow_rank) {
+  constexpr std::array kRanksByStage{Rank::kVerified, Rank::kKnownAddress, Rank::kRetry};
+  const auto stage_index = static_cast<uint8_t>(stage);
+  if (flow_rank == Rank::kUnranked) return {kRanksByStage[stage_index], Priority::kSublevelMax};
+  if (flow_rank >= Rank::kOverAllowance) return {Rank::kFirstAttempt, stage_index};
+  return {kRanksByStage[stage_index], static_cast<uint8_t>(flow_rank)};
 }
 
 bool has_several_ports(const Candidate& candidate) {
@@ -43,15 +44,15 @@ void BudgetCharger::begin_batch(const BatchContext& context) {
   has_quorum_ = context.has_quorum;
 }
 
-Weight BudgetCharger::add_port_load(const Candidate& candidate, bool exceeds_weak_limit) const {
+LoadLevel BudgetCharger::add_port_load(const Candidate& candidate, bool exceeds_weak_limit) const {
   if (!has_several_ports(candidate) || candidate.rate == 0) return 0;
   if (!exceeds_weak_limit && !limiter_.is_contended(candidate.budget->bucket)) return 0;
-  // In proportion to the budget: the highest weight is for a port that gets two thirds of it.
+  // In proportion to the budget: the highest level is for a port that gets two thirds of it.
   const uint32_t increment = load_increment_ * rules::kDefaultFlowRate / candidate.rate + 1;
-  const Weight weight = state_.budgets.find_port_load(candidate.budget_key, candidate.packet->destination_port)
-                            .add_load(increment, load_epoch_, candidate.load_credit);
+  const LoadLevel level = state_.budgets.find_port_load(candidate.budget_key, candidate.packet->destination_port)
+                              .add_load(increment, load_epoch_, candidate.load_credit);
   // A flood at all ports loads every meter alike, so a finer step would only single out the players' port.
-  return weight == kWeightMax ? weight : std::min<Weight>(weight, 1);
+  return level == kLoadLevelMax ? level : std::min<LoadLevel>(level, 1);
 }
 
 Budget& BudgetCharger::find_quiet_port_budget(const Candidate& candidate) const {
@@ -60,18 +61,20 @@ Budget& BudgetCharger::find_quiet_port_budget(const Candidate& candidate) const 
 }
 
 Priority BudgetCharger::make_attempt_priority(const Candidate& candidate, Rank rank, bool is_promoted) const {
-  const Weight weight = add_port_load(candidate);
+  const LoadLevel level = add_port_load(candidate);
   // The quiet ports' budget has no load of its own, so its meter records the retries at flooded ports, for 2 to 9 s.
-  if (rank == Rank::kRetry && weight == kWeightMax && candidate.traffic_class == TrafficClass::kNewFlow) {
+  if (rank == Rank::kRetry && level == kLoadLevelMax && candidate.traffic_class == TrafficClass::kNewFlow) {
     find_quiet_port_budget(candidate).load.add_load(LoadMeter::kUnit, load_epoch_);
   }
-  const bool has_weighted_retries =
+  const bool has_loaded_retries =
       is_promoted && has_several_ports(candidate) && find_quiet_port_budget(candidate).load.get_count(load_epoch_) != 0;
-  return {rank, weight, is_promoted, has_weighted_retries};
+  return {rank, level, is_promoted, has_loaded_retries};
 }
 
 bool BudgetCharger::add_quiet_port_charge(const Candidate& candidate, Priority priority) {
-  if (priority.weight == kWeightMax || priority.rank >= Rank::kOverAllowance) return false;
+  if (!priority.is_promoted && (priority.sublevel == kLoadLevelMax || priority.rank >= Rank::kOverAllowance))
+    return false;
+  priority.has_loaded_competitors = false;
   return limiter_.add_charge(find_quiet_port_budget(candidate).bucket, candidate.rate / 4, priority) &&
          limiter_.add_charge(candidate.budget->bucket, candidate.rate, {Rank::kVerified, 0});
 }
@@ -104,7 +107,7 @@ bool BudgetCharger::add_provisional_charge(const Candidate& candidate, Priority 
 
 bool BudgetCharger::add_site_packet(const Candidate& candidate, Rank rank, SiteBudgets::Traffic& budgets,
                                     uint32_t rate_divisor) {
-  const Priority priority{rank, candidate.weight};
+  const Priority priority{rank, candidate.load_level};
   return limiter_.add_charge(budgets.packets, site_limits_.packets_per_second, priority, rate_divisor) &&
          limiter_.add_charge(budgets.bytes, site_limits_.bytes_per_second, priority,
                              rate_divisor * candidate.packet->ip_length);
@@ -118,16 +121,16 @@ Reason BudgetCharger::charge_budgets(const Candidate& candidate, Rank rank, bool
     return traits.refusal;
   }
   add_server_charge(candidate, candidate.traffic_class, candidate.budget->bucket, rank == Rank::kVerified);
-  const uint32_t priority_bit = to_bit(rank, candidate.weight);
+  const uint32_t priority_bit = to_bit({rank, candidate.load_level});
   if (rank == Rank::kInvalid) rank = Rank::kOverAllowance;
   const bool is_flow = starts_flow(candidate.traffic_class);
   if ((is_flow &&
-       !limiter_.add_charge(state_.site_budgets.flows, site_limits_.flows_per_second, {rank, candidate.weight})) ||
+       !limiter_.add_charge(state_.site_budgets.flows, site_limits_.flows_per_second, {rank, candidate.load_level})) ||
       !add_site_packet(candidate, rank, state_.site_budgets.unconfirmed)) {
     if (is_flow) site_refusals_ |= priority_bit;
     return Reason::kSiteBudget;
   }
-  if (is_flow && !add_provisional_charge(candidate, make_stage_priority(kFirstPacketStage, rank))) {
+  if (is_flow && !add_provisional_charge(candidate, make_stage_priority(FlowStage::kFirstPacket, rank))) {
     return Reason::kPacketBudget;
   }
   limiter_.commit_charges();
@@ -136,17 +139,18 @@ Reason BudgetCharger::charge_budgets(const Candidate& candidate, Rank rank, bool
 
 Reason BudgetCharger::charge_admitted_flow(const Candidate& candidate, FlowCache::Entry entry, bool is_heavy) {
   const TrafficClassTraits& traits = get_traits(candidate.traffic_class);
-  const Rank flow_rank = entry.priority.rank;
-  Priority priority = make_stage_priority(entry.is_in_handshake() ? kHandshakeStage : kRunningStage, flow_rank);
+  const Rank flow_rank = entry.rank;
+  Priority priority =
+      make_stage_priority(entry.is_in_handshake() ? FlowStage::kHandshake : FlowStage::kRunning, flow_rank);
   if (!entry.is_in_handshake()) {
     // Running flows of a quiet port go before those of a flooded one, whatever their rank.
-    priority.weight = std::max<Weight>(flow_rank == Rank::kVerified ? 0 : 1, add_port_load(candidate));
+    priority.sublevel = std::max<LoadLevel>(flow_rank == Rank::kVerified ? 0 : 1, add_port_load(candidate));
   }
   if (is_heavy) priority.rank = Rank::kOverAllowance;
   if (!limiter_.add_charge(candidate.budget->bucket, candidate.rate, priority)) return traits.refusal;
   add_server_charge(candidate, candidate.traffic_class, candidate.budget->bucket);
 
-  // A flow that continues has shown as much as a retry.
+  // The site charges an admitted flow at Rank::kRetry or better, unless it is heavy or above its allowance.
   const Rank site_rank =
       is_heavy || flow_rank >= Rank::kOverAllowance ? Rank::kOverAllowance : std::min(flow_rank, Rank::kRetry);
   const bool is_running = entry.kind == FlowCache::EntryKind::kProvisional && !entry.is_in_handshake();
@@ -164,15 +168,15 @@ Reason BudgetCharger::charge_admitted_flow(const Candidate& candidate, FlowCache
 
 Reason BudgetCharger::charge_active_flow(const Candidate& candidate, Rank rank, bool exceeds_weak_limit) {
   // Flows of known addresses go before all running flows, but not before the first packets of retries.
-  static_assert(kFirstPacketStage == Rank::kKnownAddress);
-  const Priority priority{rank,
-                          rank == Rank::kKnownAddress ? kWeightMax : add_port_load(candidate, exceeds_weak_limit)};
+  static_assert(make_stage_priority(FlowStage::kFirstPacket, Rank::kRetry).rank == Rank::kKnownAddress);
+  const Priority priority{
+      rank, rank == Rank::kKnownAddress ? Priority::kSublevelMax : add_port_load(candidate, exceeds_weak_limit)};
   if (!limiter_.add_charge(candidate.budget->bucket, candidate.rate, priority) ||
       (exceeds_weak_limit && !add_provisional_charge(candidate, priority))) {
     return Reason::kActiveFlowBudget;
   }
   if (has_quorum_ && !limiter_.add_charge(state_.site_budgets.active_packets, site_limits_.active_packets_per_second,
-                                          {rank, candidate.weight})) {
+                                          {rank, candidate.load_level})) {
     return Reason::kSiteBudget;
   }
   limiter_.commit_charges();
@@ -182,7 +186,7 @@ Reason BudgetCharger::charge_active_flow(const Candidate& candidate, Rank rank, 
 bool BudgetCharger::try_charge_challenge(const Candidate& candidate, Rank rank) {
   // The site's bucket comes first, because the service's is a cache miss in a flood at all servers.
   if (!limiter_.add_charge(state_.site_budgets.challenges, site_limits_.challenges_per_second,
-                           {rank, candidate.weight}) ||
+                           {rank, candidate.load_level}) ||
       !limiter_.add_charge(find_bucket(candidate, TrafficClass::kChallenge),
                            get_rate(candidate, TrafficClass::kChallenge), {rank, add_port_load(candidate)})) {
     return false;

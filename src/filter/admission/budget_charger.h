@@ -5,6 +5,13 @@
 
 namespace seawall::filter {
 
+/// How a packet compares with the first packet of a real client.
+enum class Validity : uint8_t {
+  kValid,
+  kTolerated,   ///< It is invalid, but counts as valid at its service's current load.
+  kRestricted,  ///< It is invalid, and gets only a sixteenth of the budget unless its address is known.
+};
+
 /// A packet that no session and no rule decides.
 struct Candidate {
   const Packet* packet;
@@ -19,8 +26,9 @@ struct Candidate {
   uint32_t load_credit;  ///< The load that the joins at the port explain.
   uint32_t rate;
   TrafficClass traffic_class;
-  Weight weight;  ///< Of the load on `budget`.
-  bool is_weight_lowered;
+  Validity validity;
+  LoadLevel load_level;  ///< Of `budget`.
+  bool is_load_level_lowered;
   Reason reason;
 };
 
@@ -41,14 +49,17 @@ class BudgetCharger {
     candidate.budget = locate_budget(candidate, traffic_class);
   }
 
-  /// Counts the packet as offered to the selected budget. It must precede the calls below.
-  void add_load(Candidate& candidate) const {
+  /// Counts the packet as offered to the selected budget. It must precede the calls below. Routers spread flows, so the
+  /// packet stands for one at each filter, unless `is_repetition` says that it only continues a flow.
+  void add_load(Candidate& candidate, bool is_repetition = false) const {
     candidate.budget =
         &BudgetTable::find_or_insert(candidate.budget, candidate.budget_key, limiter_.get_time(), load_epoch_);
+    if (starts_flow(candidate.traffic_class)) limiter_.withhold_initial_burst(candidate.budget->bucket);
     candidate.load_credit = state_.join_credits.get_count(candidate.port_hash, credit_epoch_);
-    const Weight weight = candidate.budget->load.add_load(load_increment_, load_epoch_, candidate.load_credit);
-    candidate.weight = lower_sampled_weight(candidate, weight);
-    candidate.is_weight_lowered = candidate.weight != weight;
+    const LoadLevel level = candidate.budget->load.add_load(is_repetition ? LoadMeter::kUnit : load_increment_,
+                                                            load_epoch_, candidate.load_credit);
+    candidate.load_level = lower_sampled_load_level(candidate, level);
+    candidate.is_load_level_lowered = candidate.load_level != level;
   }
 
   /// A quick test: if it is true, charge_attempt refuses Rank::kUnranked.
@@ -59,16 +70,16 @@ class BudgetCharger {
 
   /// Returns whether the selected budget was offered its rate, or 2,048 packets per second, in this or the previous
   /// epoch. Epochs wrap and slots are reused, so a latch counts only while the load confirms it.
-  bool is_load_above_rate(const Candidate& candidate) const {
+  bool update_rate_latch(const Candidate& candidate) {
     const uint32_t count = candidate.budget->load.get_count(load_epoch_);
     const uint32_t threshold = LoadMeter::to_peak_count(candidate.rate);
     return count >= threshold / 2 && candidate.budget->rate_latch.update_state(count >= threshold, load_epoch_);
   }
 
-  /// The same for the load that gives kWeightMax.
-  bool is_load_at_max_weight(const Candidate& candidate) const {
-    return candidate.weight + int{candidate.is_weight_lowered} >= kWeightMax - 1 &&
-           candidate.budget->weight_latch.update_state(candidate.weight == kWeightMax, load_epoch_);
+  /// The same for the load that gives kLoadLevelMax.
+  bool update_load_level_latch(const Candidate& candidate) {
+    return candidate.load_level + int{candidate.is_load_level_lowered} >= kLoadLevelMax - 1 &&
+           candidate.budget->load_level_latch.update_state(candidate.load_level == kLoadLevelMax, load_epoch_);
   }
 
   /// Returns whether a budget of the site that new flows need was contended at the start of the batch.
@@ -78,7 +89,7 @@ class BudgetCharger {
   /// `is_promoted` applies only to the service's own budget; see Priority.
   Reason charge_attempt(const Candidate& candidate, Rank rank, bool is_promoted = false) {
     const bool is_refused =
-        starts_flow(candidate.traffic_class) && (site_refusals_ & to_bit(rank, candidate.weight)) != 0;
+        starts_flow(candidate.traffic_class) && (site_refusals_ & to_bit({rank, candidate.load_level})) != 0;
     return is_refused ? Reason::kSiteBudget : charge_budgets(candidate, rank, is_promoted);
   }
   /// Charges a packet of a provisional flow or an expected reply. `is_heavy` says that it exceeds a player's rate.
@@ -90,12 +101,12 @@ class BudgetCharger {
   bool try_charge_site(Rank rank, uint32_t packet_count, uint32_t byte_count);
 
  private:
-  /// One flow in 16 of weight 2 competes as weight 1, so that a popular server gets the joins that earn its credit.
-  static Weight lower_sampled_weight(const Candidate& candidate, Weight weight) {
-    return weight - (int{weight == 2} & int{candidate.flow_hash / 2 % 16 == 0});
+  /// One flow in 16 of level 2 competes as level 1, so that a popular server gets the joins that earn its credit.
+  static LoadLevel lower_sampled_load_level(const Candidate& candidate, LoadLevel level) {
+    return level - (int{level == 2} & int{candidate.flow_hash / 2 % 16 == 0});
   }
-  static uint32_t to_bit(Rank rank, Weight weight) {
-    return 1U << (static_cast<int>(rank) * (kWeightMax + 1) + weight);
+  static uint32_t to_bit(Priority priority) {
+    return 1U << (static_cast<int>(priority.rank) * (Priority::kSublevelMax + 1) + priority.sublevel);
   }
   Reason charge_budgets(const Candidate& candidate, Rank rank, bool is_promoted);
   /// Returns whether no_quorum_packets_per_second replaces the lower packets_per_second.
@@ -137,12 +148,14 @@ class BudgetCharger {
                          bool is_verified = false);
   /// Adds a token of packets_per_second for a packet whose selected budget is another one.
   bool add_provisional_charge(const Candidate& candidate, Priority priority);
-  /// Returns the weight of the packet's port within its service, which is 0 unless that has several and is contended.
-  Weight add_port_load(const Candidate& candidate, bool exceeds_weak_limit = false) const;
+  /// Returns the load level of the packet's port within its service, which is 0 unless that has several and is
+  /// contended.
+  LoadLevel add_port_load(const Candidate& candidate, bool exceeds_weak_limit = false) const;
   /// Counts the packet towards the load of its port, and returns its priority at its service's budget.
   Priority make_attempt_priority(const Candidate& candidate, Rank rank, bool is_promoted) const;
   Budget& find_quiet_port_budget(const Candidate& candidate) const;
   /// The quiet ports of a service keep a quarter of its budget, whatever the rank of a flood at its other ports.
+  /// Promoted attempts use it too, because there they lead first attempts by a whole token.
   bool add_quiet_port_charge(const Candidate& candidate, Priority priority);
   /// Charges the packet to `budgets`, which have the site's rates of packets and bytes divided by `rate_divisor`.
   bool add_site_packet(const Candidate& candidate, Rank rank, SiteBudgets::Traffic& budgets, uint32_t rate_divisor = 1);

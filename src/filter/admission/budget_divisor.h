@@ -7,7 +7,8 @@
 
 namespace seawall::filter {
 
-/// Decides by how many filters each budget is divided, so that no two filters spend the same tokens.
+/// Decides by how many filters each budget is divided, and since when this one has had its share, so that no two
+/// filters spend the same tokens.
 class BudgetDivisor {
  public:
   /// Returns the value for BatchContext::filters_in_use. Call it for every batch, empty ones included.
@@ -17,6 +18,13 @@ class BudgetDivisor {
     return divisor_;
   }
 
+  /// Returns the value for BatchContext::share_start. Call it for every batch too.
+  Instant update_share_start(Instant now, bool is_in_use) {
+    if (now > last_use_time_ + kShareGrowthDelay) share_start_ = now;
+    if (is_in_use) last_use_time_ = now;
+    return share_start_;
+  }
+
  private:
   /// A filter that has left may have spent its share this far ahead.
   static constexpr std::chrono::seconds kShareGrowthDelay{1};
@@ -24,6 +32,8 @@ class BudgetDivisor {
   uint32_t divisor_ = 1;
   uint32_t reported_count_ = 0;
   Instant change_time_;
+  Instant last_use_time_ = Instant::min();
+  Instant share_start_;
 };
 
 }  // namespace seawall::filter

@@ -18,7 +18,7 @@ struct alignas(64) Budget {
   RankedBucket bucket;
   LoadMeter load;
   ThresholdLatch rate_latch;
-  ThresholdLatch weight_latch;
+  ThresholdLatch load_level_latch;
 };
 static_assert(sizeof(Budget) == 64);
 

@@ -35,30 +35,15 @@ bool is_new_udp_flow(const Candidate& candidate) {
   return candidate.traffic_class == TrafficClass::kNewFlow && candidate.packet->protocol == kProtocolUdp;
 }
 
-bool is_invalid_first_packet(const Candidate& candidate) {
-  return is_new_udp_flow(candidate) && !may_start_udp_flow(*candidate.packet, *candidate.service->profile);
-}
-
 bool has_reflector_port(const Packet& packet) {
   return packet.protocol == kProtocolUdp && rules::is_reflector_port(packet.source_port);
 }
 
-/// Returns whether ordinary traffic explains the candidate's reflector port. A NAT assigns ports from 1024 up (RFC
-/// 4787, REQ-3), and a server's own sockets can have ephemeral ports within the range of a service.
-bool may_be_client_or_reply(const Candidate& candidate) {
-  constexpr uint16_t kNatPortMin = 1024;
-  const Packet& packet = *candidate.packet;
+/// Returns whether many real flows can come from the candidate's reflector port: replies to a server's own sockets
+/// within a range of ports, which may precede their hints, or the peers of an NTP or DNS server.
+bool may_be_reply_or_peer(const Candidate& candidate) {
   const auto& ports = candidate.service->ports;
-  return packet.source_port >= kNatPortMin ||
-         (packet.destination_port >= kEphemeralPortMin && ports.first != ports.last);
-}
-
-/// Returns whether a tracker would take the server's echo of the candidate for a look-up, and expect its reply.
-/// Peers of a protected DNS server are exempt.
-bool is_forged_look_up(const Candidate& candidate) {
-  const Packet& packet = *candidate.packet;
-  return packet.source_port != packet.destination_port &&
-         rules::is_dns_query_at_narrow_range(*candidate.service, packet.source_port, packet.get_payload());
+  return ports.first != ports.last || candidate.packet->source_port == candidate.packet->destination_port;
 }
 
 Prerequisite get_prerequisite(const Candidate& candidate) {
@@ -175,39 +160,65 @@ void FlowAdmission::admit_packet(Candidate& candidate) {
     return;
   }
   charger_.add_load(candidate);
-  const bool is_invalid = is_invalid_first_packet(candidate);
-  const bool is_restricted = is_invalid && restricts_invalid_packet(candidate);
-  const bool has_prerequisite = get_prerequisite(candidate) != Prerequisite::kNone;
-  if (!is_restricted && !has_prerequisite && !charger_.is_contended(candidate) && try_admit_unranked(candidate)) return;
+  set_validity(candidate);
+  const bool needs_evidence = candidate.validity == Validity::kRestricted ||
+                              get_prerequisite(candidate) != Prerequisite::kNone || charger_.is_contended(candidate);
+  if (!needs_evidence && try_admit_unranked(candidate)) return;
 
-  if (is_a2s_query(candidate) && state_.challenge.verify_answer(*candidate.packet, get_tick())) {
-    candidate.flow.record_challenge_answer(cache_time_);
-  }
-  const Evidence evidence =
-      records_attempts(candidate.traffic_class) ? candidate.flow.record_attempt(cache_time_) : Evidence::kNone;
-  // A probable retry goes first within its rank.
-  if (charger_.is_site_contended() && evidence == Evidence::kNone && records_attempts(candidate.traffic_class) &&
-      state_.attempt_sketch.record_attempt(candidate.flow_hash)) {
-    candidate.weight = 0;
-  }
+  const Evidence evidence = record_attempt(candidate);
   if (evidence != Evidence::kNone || state_.count_unused_answers(*candidate.packet, cache_time_) != 0 ||
       try_take_look_up(candidate)) {
     look_ups_[look_up_count_].candidate = &candidate;
     look_ups_[look_up_count_++].evidence = evidence;
-  } else if (has_prerequisite) {
-    candidate.reason = Reason::kPrerequisite;
   } else {
-    candidate.reason =
-        is_restricted ? admit_restricted_packet(candidate, evidence) : admit_with_rank(candidate, Rank::kFirstAttempt);
-    // A flood is cached only while it keeps its weight without the packets that the cache refuses.
-    // Below the budget, the drop of a forged look-up does not imply that other reflector ports lack tokens.
-    if (candidate.weight == kWeightMax && is_restricted == is_invalid && candidate.reason != Reason::kSiteBudget &&
-        candidate.service->is_open && get_disposition(candidate.reason) == Disposition::kDrop &&
-        is_valid_source(candidate.packet->source) &&
-        (!is_restricted || !is_forged_look_up(candidate) || charger_.is_load_above_rate(candidate))) {
-      refusal_cache_.insert_refusal(*candidate.packet, *candidate.service->profile, candidate.reason);
-    }
+    admit_without_evidence(candidate);
   }
+}
+
+void FlowAdmission::set_validity(Candidate& candidate) {
+  candidate.validity = Validity::kValid;
+  if (!is_new_udp_flow(candidate) || may_start_udp_flow(*candidate.packet, *candidate.service->profile)) return;
+  // The data of a running flow matches no first packet either, so it is restricted only in a flood.
+  const bool is_restricted = has_reflector_port(*candidate.packet)
+                                 ? !may_be_reply_or_peer(candidate) || charger_.update_rate_latch(candidate)
+                                 : charger_.update_load_level_latch(candidate);
+  candidate.validity = is_restricted ? Validity::kRestricted : Validity::kTolerated;
+}
+
+Evidence FlowAdmission::record_attempt(Candidate& candidate) {
+  if (!records_attempts(candidate.traffic_class)) return Evidence::kNone;
+  if (is_a2s_query(candidate) && state_.challenge.verify_answer(*candidate.packet, get_tick())) {
+    candidate.flow.record_challenge_answer(cache_time_);
+  }
+  const Evidence evidence = candidate.flow.record_attempt(cache_time_);
+  // A retry that only the sketch remembers goes first within its rank.
+  if (charger_.is_site_contended() && evidence == Evidence::kNone &&
+      state_.attempt_sketch.record_attempt(candidate.flow_hash)) {
+    candidate.load_level = 0;
+  }
+  return evidence;
+}
+
+void FlowAdmission::admit_without_evidence(Candidate& candidate) {
+  if (get_prerequisite(candidate) != Prerequisite::kNone) {
+    candidate.reason = Reason::kPrerequisite;
+    return;
+  }
+  candidate.reason =
+      admit_with_rank(candidate, candidate.validity == Validity::kRestricted ? Rank::kInvalid : Rank::kFirstAttempt);
+  // Cached refusals count no load, so a flood is cached only while it keeps its level without them.
+  if (candidate.load_level == kLoadLevelMax && get_disposition(candidate.reason) == Disposition::kDrop) {
+    cache_refusal(candidate);
+  }
+}
+
+void FlowAdmission::cache_refusal(const Candidate& candidate) {
+  // These reasons do not hold for every other first attempt of the same kind at the target.
+  if (candidate.reason == Reason::kSiteBudget || candidate.validity == Validity::kTolerated ||
+      !is_valid_source(candidate.packet->source) || !candidate.service->is_open) {
+    return;
+  }
+  refusal_cache_.insert_refusal(*candidate.packet, *candidate.service->profile, candidate.reason);
 }
 
 [[gnu::noinline]] bool FlowAdmission::try_accept_challenge_answer(Candidate& candidate) {
@@ -220,26 +231,42 @@ void FlowAdmission::admit_packet(Candidate& candidate) {
 }
 
 [[gnu::noinline]] bool FlowAdmission::try_admit_by_entry(Candidate& candidate) {
+  using Renewal = FlowCache::Renewal;
+  // Unrenewed, the entries of a reflection flood cannot accumulate.
+  const bool is_from_reflector = is_new_udp_flow(candidate) && has_reflector_port(*candidate.packet);
+  const Renewal renewal = !has_quorum_ ? Renewal::kAll : is_from_reflector ? Renewal::kNone : Renewal::kProvisional;
   const std::optional<FlowCache::Entry> entry =
-      candidate.flow.touch_entry(cache_time_, has_quorum_ ? FlowCache::Renewal::kProvisional : FlowCache::Renewal::kAll,
-                                 [&] { return try_charge_renewal(candidate.packet->source); });
+      candidate.flow.touch_entry(cache_time_, renewal, [&] { return try_charge_renewal(candidate.packet->source); });
   if (!entry) return false;
   if (!has_quorum_ || entry->kind == FlowCache::EntryKind::kProvisional) {
     state_.entry_prefilter.insert_flow(candidate.flow_hash, cache_time_);
     if (entry->kind != FlowCache::EntryKind::kProvisional)
       state_.hint_prefilter.insert_flow(candidate.flow_hash, cache_time_);
   }
-  if (entry->kind == FlowCache::EntryKind::kProvisional && !is_entry_applicable(candidate, *entry)) return false;
+  if (entry->kind == FlowCache::EntryKind::kProvisional) {
+    if (!is_entry_applicable(candidate, *entry)) return false;
+    if (is_from_reflector && try_restrict_reflector_flow(candidate)) return true;
+  }
   charger_.select_budget(candidate, static_cast<TrafficClass>(static_cast<int>(TrafficClass::kProvisional) +
                                                               static_cast<int>(entry->kind)));
   charger_.add_load(candidate);
   if (entry->kind == FlowCache::EntryKind::kActiveFlow) {
-    candidate.reason = admit_active_flow(candidate, entry->priority.rank);
+    candidate.reason = admit_active_flow(candidate, entry->rank);
   } else {
     candidate.reason = charger_.charge_admitted_flow(
         candidate, *entry,
-        !entry->is_in_handshake() && is_heavy(*candidate.packet, *candidate.service->limits, candidate.flow_hash));
+        !entry->is_in_handshake() && meter_packets(*candidate.packet, *candidate.service->limits, candidate.flow_hash));
   }
+  return true;
+}
+
+bool FlowAdmission::try_restrict_reflector_flow(Candidate& candidate) {
+  charger_.add_load(candidate, /*is_repetition=*/true);
+  if (!charger_.update_rate_latch(candidate) ||
+      state_.address_index.find(hash_pair(*candidate.packet)) != PairLevel::kNone) {
+    return false;
+  }
+  candidate.reason = admit_with_rank(candidate, Rank::kInvalid);
   return true;
 }
 
@@ -257,7 +284,7 @@ Reason FlowAdmission::admit_active_flow(const Candidate& candidate, Rank rank) {
   const Packet& packet = *candidate.packet;
   const rules::ServerLimits& limits = *candidate.service->limits;
   // One host may hold thousands of active flows, each at a player's rate, so those are metered by address.
-  const bool is_heavy_address = is_heavy(packet, limits, hash_pair(packet));
+  const bool is_heavy_address = meter_packets(packet, limits, hash_pair(packet));
   if (is_heavy_address) rank = Rank::kOverAllowance;
   if (limits.session_cap == rules::SessionCap::kOff) {
     return charger_.charge_active_flow(candidate, rank, false);
@@ -336,7 +363,7 @@ Reason FlowAdmission::admit_by_evidence(const SourceLookUp& look_up) {
       (prerequisite == Prerequisite::kTcpSession && level != PairLevel::kStrongTcp)) {
     return Reason::kPrerequisite;
   }
-  if (level == PairLevel::kNone && is_invalid_first_packet(candidate) && restricts_invalid_packet(candidate))
+  if (level == PairLevel::kNone && candidate.validity == Validity::kRestricted)
     return admit_restricted_packet(candidate, look_up.evidence);
   if (!charger_.is_contended(candidate) && try_admit_unranked(candidate)) return candidate.reason;
 
@@ -346,26 +373,9 @@ Reason FlowAdmission::admit_by_evidence(const SourceLookUp& look_up) {
   return admit_with_rank(candidate, is_within_allowance ? rank : Rank::kOverAllowance, has_answered);
 }
 
-// The data of a running flow matches no first packet either, and a reply can arrive before its hint.
-bool FlowAdmission::restricts_invalid_packet(const Candidate& candidate) const {
-  const Packet& packet = *candidate.packet;
-  if (!has_reflector_port(packet)) return charger_.is_load_at_max_weight(candidate);
-  // Peers of a protected NTP or DNS server may send from the port of that service.
-  const bool is_expected_port =
-      rules::may_hold_client_sockets(*candidate.service) || packet.source_port == packet.destination_port;
-  return !is_expected_port || charger_.is_load_above_rate(candidate);
-}
-
 Reason FlowAdmission::admit_restricted_packet(Candidate& candidate, Evidence evidence) {
-  // Its hint would let the flow pass outside the sixteenth. Weight 2 starts at about a sixteenth of the default budget.
-  if (is_forged_look_up(candidate) &&
-      (candidate.weight + int{candidate.is_weight_lowered} >= 2 || charger_.is_load_above_rate(candidate))) {
-    return Reason::kInvalidFirstPacket;
-  }
-  const bool may_be_legitimate = has_reflector_port(*candidate.packet)
-                                     ? !charger_.is_load_above_rate(candidate) && may_be_client_or_reply(candidate)
-                                     : evidence != Evidence::kNone;
-  if (may_be_legitimate && try_admit_unranked(candidate, Rank::kOverAllowance)) return candidate.reason;
+  const bool may_be_running_flow = evidence != Evidence::kNone && !has_reflector_port(*candidate.packet);
+  if (may_be_running_flow && try_admit_unranked(candidate, Rank::kOverAllowance)) return candidate.reason;
   return admit_with_rank(candidate, Rank::kInvalid);
 }
 
@@ -409,28 +419,28 @@ Reason FlowAdmission::admit_with_rank(const Candidate& candidate, Rank rank, boo
   // A real client's bare ACK answers a segment of the server, so a tracker needs no further packet.
   if (candidate.traffic_class == TrafficClass::kOutOfState && (packet.payload_length != 0 || !has_quorum_)) {
     state_.insert_entry(candidate.flow_hash,
-                        {.priority = {rank, candidate.weight},
+                        {.rank = rank,
+                         .load_level = candidate.load_level,
                          .packet_count = FlowCache::kHandshakePacketCount - kAdoptionPacketCount,
                          .is_out_of_state = true},
                         cache_time_);
   }
   if (!starts_flow(candidate.traffic_class)) return;
-  // An unknown reflector starts no flow, or its further packets would pass outside the sixteenth.
-  if (has_reflector_port(packet) && state_.address_index.find(hash_pair(packet)) == PairLevel::kNone) return;
   if (const uint32_t count = state_.count_unused_answers(packet, cache_time_); count != 0) {
     state_.unused_answers.insert_pair(hash_pair(packet), cache_time_, count - 1);
   }
   new_flows_[new_flow_count_++] = {make_inbound_key(*candidate.packet), HintKind::kProvisionalFlow,
                                    static_cast<uint8_t>(rank)};
-  if (candidate.weight > 1 || candidate.is_weight_lowered || candidate.load_credit != 0) {
-    // A flow whose weight was lowered stands for several others that had no chance.
+  if (candidate.load_level > 1 || candidate.is_load_level_lowered || candidate.load_credit != 0) {
+    // A flow whose load level was lowered stands for several others that had no chance.
     join_sampler_.add_flow(make_inbound_key(*candidate.packet), candidate.port_hash,
-                           candidate.is_weight_lowered ? 8 : 1);
+                           candidate.is_load_level_lowered ? 8 : 1);
   }
-  state_.insert_entry(candidate.flow_hash, {.priority = {rank, candidate.weight}}, cache_time_);
+  state_.insert_entry(candidate.flow_hash, {.rank = rank, .load_level = candidate.load_level}, cache_time_);
 }
 
-bool FlowAdmission::is_heavy(const Packet& packet, const rules::ServerLimits& limits, uint64_t hash, uint32_t count) {
+bool FlowAdmission::meter_packets(const Packet& packet, const rules::ServerLimits& limits, uint64_t hash,
+                                  uint32_t count) {
   RateMeter& meter = state_.rate_meter;
   const auto get_flow_limits = [&] { return FlowLimits{limits.get_guaranteed_rate(), limits.get_session_rate_cap()}; };
   if (countdown_.select_next()) meter.add_sample(hash, packet.ip_length, get_flow_limits(), now_, count);
@@ -448,7 +458,7 @@ Reason FlowAdmission::admit_later_fragments(const Packet& packet, uint32_t count
   Rank rank = first_reason == Reason::kAdmitted ? Rank::kFirstAttempt : Rank::kRetry;
   if (level == PairLevel::kWeak || first_reason == Reason::kExpectedReply) rank = Rank::kKnownAddress;
   if (level >= PairLevel::kStrong) rank = Rank::kVerified;
-  if (is_heavy(packet, limits, pair_hash, count)) rank = Rank::kOverAllowance;
+  if (meter_packets(packet, limits, pair_hash, count)) rank = Rank::kOverAllowance;
   // One flow's fragments usually reach one filter, which may use more than its equal share while the site has room.
   const SiteLimit limit(state_.site_limits, {packet.destination, soft_state::LimitKey::kFragmentsCode}, server.index,
                         {limits.fragment_packets_per_second, UINT32_MAX}, now_, filters_in_use_);

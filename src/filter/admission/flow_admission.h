@@ -72,26 +72,33 @@ class FlowAdmission {
   bool try_accept_challenge_answer(Candidate& candidate);
   /// Returns false if the flow has no entry that applies.
   bool try_admit_by_entry(Candidate& candidate);
+  /// Counts a packet of a provisional flow from a reflector port as load. Returns false if its entry applies, which it
+  /// does unless the service is flooded and the address is unknown.
+  bool try_restrict_reflector_flow(Candidate& candidate);
   /// Returns whether the provisional `entry` admits the candidate under the current rules.
   bool is_entry_applicable(const Candidate& candidate, const FlowCache::Entry& entry) const;
   Reason admit_active_flow(const Candidate& candidate, Rank rank);
+  /// Sets `candidate.validity`, by the load that add_load has counted.
+  void set_validity(Candidate& candidate);
+  /// Records an attempt that needs evidence, and returns that of the flow's earlier attempts.
+  FlowCache::Evidence record_attempt(Candidate& candidate);
+  /// Decides an attempt whose address is not looked up.
+  void admit_without_evidence(Candidate& candidate);
+  void cache_refusal(const Candidate& candidate);
   bool try_take_look_up(const Candidate& candidate);
   void look_up_sources();
   Reason admit_by_evidence(const SourceLookUp& look_up);
   /// Charges the attempt, and then starts its provisional flow or challenges it.
   Reason admit_with_rank(const Candidate& candidate, Rank rank, bool has_answered_challenge = false);
-  /// Returns whether an invalid first packet is left to admit_restricted_packet. Otherwise it counts as a valid one.
-  bool restricts_invalid_packet(const Candidate& candidate) const;
-  /// Charges the packet to a sixteenth of its budget. A running flow also gets the tokens that every rank leaves, and
-  /// so does a possible client or reply from a reflector port while the load is below the budget.
-  /// A flood of DNS queries from port 53 to a narrow range gets no tokens.
+  /// Charges the packet to a sixteenth of its budget. A running flow also gets the tokens that every rank leaves,
+  /// unless it comes from a reflector port.
   Reason admit_restricted_packet(Candidate& candidate, FlowCache::Evidence evidence);
   /// Returns whether the attempt passed without contention. Its provisional flow then has `flow_rank`.
   bool try_admit_unranked(Candidate& candidate, Rank flow_rank = Rank::kFirstAttempt);
   void record_admission(const Candidate& candidate, Rank rank);
   /// Meters `count` packets like `packet` under `hash`. Returns whether that flow or address exceeds the guaranteed
   /// rate of `limits`.
-  bool is_heavy(const Packet& packet, const rules::ServerLimits& limits, uint64_t hash, uint32_t count = 1);
+  bool meter_packets(const Packet& packet, const rules::ServerLimits& limits, uint64_t hash, uint32_t count = 1);
   Reason admit_icmp(Candidate& candidate);
 
   RefusalCache refusal_cache_;

@@ -13,13 +13,13 @@ using Entry = FlowCache::Entry;
 using EntryKind = FlowCache::EntryKind;
 using Time = FlowCache::Time;
 
-constexpr int kWeightShift = 4;
+constexpr int kLoadLevelShift = 4;
 constexpr int kRankShift = 6;
 constexpr int kKindShift = 9;
 constexpr int kOutOfStateShift = 11;
 constexpr int kTimeShift = 12;
 constexpr uint32_t kTimeMask = UINT32_MAX >> kTimeShift;
-static_assert(FlowCache::kHandshakePacketCount < 1 << kWeightShift);
+static_assert(FlowCache::kHandshakePacketCount < 1 << kLoadLevelShift);
 
 /// By EntryKind.
 constexpr std::array kLifetimes{FlowCache::kProvisionalLifetime,
@@ -30,14 +30,13 @@ static_assert(std::ranges::max(kLifetimes) == FlowCache::kProvisionalLifetime, "
 
 uint64_t pack_entry(uint64_t fingerprint, Entry entry, Time start) {
   return fingerprint << 32 | start << kTimeShift | static_cast<uint32_t>(entry.kind) << kKindShift |
-         static_cast<uint32_t>(entry.priority.rank) << kRankShift | uint32_t{entry.priority.weight} << kWeightShift |
+         static_cast<uint32_t>(entry.rank) << kRankShift | uint32_t{entry.load_level} << kLoadLevelShift |
          uint32_t{entry.is_out_of_state} << kOutOfStateShift | entry.packet_count;
 }
 
 Entry unpack_entry(uint64_t word) {
-  return {static_cast<EntryKind>(word >> kKindShift & 3),
-          {static_cast<Rank>(word >> kRankShift & 7), static_cast<Weight>(word >> kWeightShift & 3)},
-          static_cast<uint8_t>(word & 0xf),
+  return {static_cast<EntryKind>(word >> kKindShift & 3), static_cast<Rank>(word >> kRankShift & 7),
+          static_cast<LoadLevel>(word >> kLoadLevelShift & 3), static_cast<uint8_t>(word & 0xf),
           (word >> kOutOfStateShift & 1) != 0};
 }
 
@@ -55,17 +54,17 @@ bool is_expired(uint64_t word, Time now) {
   return word == 0 || get_entry_age(word, now) > kLifetimes[static_cast<size_t>(entry.kind)];
 }
 
-/// Returns how long only an entry of at most the same weight may evict `entry`. For a hint it exceeds the interval of
-/// renewal. For a busy service it is one round trip, so that a flood holds few of the slots.
+/// Returns how long only an entry of at most the same load level may evict `entry`. For a hint it exceeds the interval
+/// of renewal. For a busy service it is one round trip, so that a flood holds few of the slots.
 Time get_protected_age(Entry entry) {
   if (entry.kind != EntryKind::kProvisional) return 8 * 8;
-  return entry.priority.weight <= 1 ? 5 * 8 : 8;
+  return entry.load_level <= 1 ? 5 * 8 : 8;
 }
 
 std::pair<int, int> get_value(uint64_t word, Time now) {
   const Entry entry = unpack_entry(word);
   const Time age = get_entry_age(word, now);
-  return {age > get_protected_age(entry) ? 0 : 1 + kWeightMax - entry.priority.weight, -static_cast<int>(age)};
+  return {age > get_protected_age(entry) ? 0 : 1 + kLoadLevelMax - entry.load_level, -static_cast<int>(age)};
 }
 
 }  // namespace
@@ -98,8 +97,9 @@ std::optional<Entry> FlowCache::Flow::touch_entry(Time now, Renewal renewal,
              age >= kProvisionalRenewalAge) {
     // The priority is lowered, or an attacker could accumulate entries that outrank and displace new flows.
     Entry renewed_entry = entry;
-    const bool is_verified = entry.priority.rank == Rank::kVerified && may_stay_verified();
-    renewed_entry.priority = {is_verified ? Rank::kVerified : std::max(entry.priority.rank, Rank::kRetry), kWeightMax};
+    const bool is_verified = entry.rank == Rank::kVerified && may_stay_verified();
+    renewed_entry.rank = is_verified ? Rank::kVerified : std::max(entry.rank, Rank::kRetry);
+    renewed_entry.load_level = kLoadLevelMax;
     new_word = pack_entry(fingerprint_, renewed_entry, now);
   }
   new_word += entry.is_in_handshake() ? 1 : 0;

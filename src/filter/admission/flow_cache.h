@@ -43,7 +43,8 @@ class FlowCache {
 
   struct Entry {
     EntryKind kind = EntryKind::kProvisional;
-    Priority priority;         ///< The flow's rank and its service's weight at its admission.
+    Rank rank = Rank::kUnranked;
+    LoadLevel load_level = 0;  ///< Of its service at its admission.
     uint8_t packet_count = 1;  ///< At most kHandshakePacketCount.
     /// A TCP segment without SYN created the entry, so `flows_per_second` has not admitted the flow.
     bool is_out_of_state = false;
@@ -73,7 +74,7 @@ class FlowCache {
 
   struct alignas(64) Line {
     /// From the high bits: fingerprint (32), start of the lifetime (20), out of state (1), kind (2), rank (3),
-    /// weight (2), packets (4).
+    /// load level (2), packets (4).
     std::array<std::atomic<uint64_t>, 4> entries;
     /// From the high bits: fingerprint (20), answered the challenge (1), time (11).
     std::array<std::atomic<uint32_t>, kAttemptsPerLine> attempts;
@@ -107,7 +108,7 @@ class FlowCache::Flow {
     return touch_entry(now, Renewal::kNone, [] { return false; });
   }
 
-  /// In a full line, the new entry replaces the oldest one, but never a recent one of a lower weight. So a flooded
+  /// In a full line, the new entry replaces the oldest one, but never a recent one of a lower load level. So a flooded
   /// service does not evict the handshake of a quiet one.
   void insert_entry(Entry entry, Time now) const;
 

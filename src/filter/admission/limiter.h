@@ -14,17 +14,28 @@ namespace seawall::filter {
 /// One worker's way of taking tokens.
 ///
 /// A better priority tolerates more debt than a worse one, so each gets only what the better ones leave, and all
-/// together stay within the one rate. A burst is 0.3 s of the rate without a rank, and at most 0.825 s or 8 tokens more
-/// with one. The promised bound is 1 s: the rest covers the 120 ms for which a ready filter may not know that another
-/// has joined.
+/// together stay within the one rate. A burst is 0.3 s of the rate without a rank, and at most 0.5625 s or 8 tokens
+/// more with one. The promised bound is 1 s. The rest covers a filter that comes into use, which adds only the 0.2625 s
+/// that separate the ranks, and the 120 ms for which the others may not know of it.
 ///
 /// A packet may need tokens of several buckets. add_charge only reads, and commit_charges takes them all, so a refusal
 /// writes nothing and wastes no token.
 class Limiter {
  public:
-  void begin_batch(Instant now, uint32_t filters_in_use) {
+  /// Tokens that would have accrued before `share_start` count as spent, because another process may have spent them.
+  void begin_batch(Instant now, uint32_t filters_in_use, Instant share_start = {}) {
     now_ = to_bucket_time(now);
     filters_in_use_ = filters_in_use;
+    initial_debt_end_ = to_bucket_time(share_start) + kBaseTolerance;
+  }
+
+  /// Extends the debt with which `bucket` starts, so that a flood of first attempts gets no burst at all. It would
+  /// delay admitted flows, so it suits only budgets of new flows.
+  void withhold_initial_burst(RankedBucket& bucket) const {
+    const BucketTime end = initial_debt_end_ + get_level({Rank::kFirstAttempt}) * kLevelStepMin;
+    if (now_ < end) [[unlikely]] {
+      bucket.total.spend_until(end);
+    }
   }
 
   BucketTime get_time() const { return now_; }
@@ -63,7 +74,7 @@ class Limiter {
     Charge& last = charges_[charge_count_ - 1];
     const BucketTime debt = read_debt(shared, last.cost);
     // Above the burst of one bucket, so that a bucket without competitors keeps its rate.
-    const BucketTime tolerance = std::max(kBucketSecond, compute_tolerance(last.cost, kReserveLevel) + last.cost);
+    const BucketTime tolerance = compute_tolerance(last.cost, kReserveLevel) + last.cost;
     if (debt <= tolerance + std::max(kBucketSecond, DebtDiscount::kFactorMax * last.cost)) {
       SEAWALL_ASSERT(charge_count_ < charges_.size());
       charges_[charge_count_++] = {&shared, nullptr, last.cost};
@@ -96,8 +107,8 @@ class Limiter {
 
  private:
   static constexpr BucketTime kBaseTolerance = kBucketSecond * 3 / 10;
-  static constexpr BucketTime kLevelStepMin = kBucketSecond / 40;
-  static constexpr int kLevelsPerRank = kWeightMax + 1;
+  static constexpr BucketTime kLevelStepMin = kBucketSecond / 80;
+  static constexpr int kLevelsPerRank = Priority::kSublevelMax + 1;
   static constexpr int kReserveLevel = 5 * kLevelsPerRank + 1;
   static constexpr BucketTime kReserveDivisor = 16;
   static constexpr BucketTime kLeaseDuration = kBucketSecond / 1000;
@@ -118,26 +129,28 @@ class Limiter {
 
   static int get_level(Priority priority) {
     if (priority.is_promoted) {
-      // Where weights occupy the levels between the two ranks, a retry of any weight must still go first.
-      priority =
-          priority.has_weighted_competitors ? Priority{Rank::kFirstAttempt, 0} : Priority{Rank::kRetry, kWeightMax - 1};
+      // Where sublevels occupy the levels between the two ranks, a retry of any sublevel must still go first.
+      priority = priority.has_loaded_competitors ? Priority{Rank::kFirstAttempt, 0}
+                                                 : Priority{Rank::kRetry, Priority::kSublevelMax - 1};
     }
-    return std::max(kReserveLevel - 1 - static_cast<int>(priority.rank) * kLevelsPerRank - priority.weight, 0);
+    return std::max(kReserveLevel - 1 - static_cast<int>(priority.rank) * kLevelsPerRank - priority.sublevel, 0);
   }
 
-  /// Rank::kOverAllowance shares its reserve with Rank::kInvalid, and leads it by a token of equal weight.
+  /// Rank::kOverAllowance shares its reserve with Rank::kInvalid, and leads it by a token of equal sublevel.
   /// The lead needs a `total_debt` at which its token leaves another for Rank::kVerified, which has no reserve.
   static int get_reserve_level(Priority priority, BucketTime total_debt, BucketTime token_cost) {
-    // At kWeightMax the invalid packet moves down instead, so that those of lower weights still precede both.
-    if (priority.rank == Rank::kInvalid && priority.weight == kWeightMax) return -kWeightMax;
-    const bool has_lead = priority.rank == Rank::kOverAllowance && priority.weight != kWeightMax &&
+    // At Priority::kSublevelMax the invalid packet moves down instead, so that those of lower sublevels still precede
+    // both.
+    if (priority.rank == Rank::kInvalid && priority.sublevel == Priority::kSublevelMax) return -Priority::kSublevelMax;
+    const bool has_lead = priority.rank == Rank::kOverAllowance && priority.sublevel != Priority::kSublevelMax &&
                           total_debt <= compute_tolerance(token_cost, get_level({Rank::kKnownAddress, 0}));
-    return kWeightMax - priority.weight + (has_lead ? kWeightMax : 0);
+    return Priority::kSublevelMax - priority.sublevel + (has_lead ? Priority::kSublevelMax : 0);
   }
 
-  /// Even at a low rate, the lowest weight leads the highest by a whole token.
+  /// Even at a low rate, the lowest sublevel leads the highest by a whole token.
   static BucketTime compute_tolerance(BucketTime token_cost, int level) {
-    return std::max<BucketTime>(kBaseTolerance + level * std::max(kLevelStepMin, token_cost / kWeightMax + 1), 0);
+    return std::max<BucketTime>(
+        kBaseTolerance + level * std::max(kLevelStepMin, token_cost / Priority::kSublevelMax + 1), 0);
   }
 
   static bool is_leased(BucketTime cost) { return cost <= kLeaseDuration / 8; }
@@ -148,6 +161,9 @@ class Limiter {
   }
 
   BucketTime read_debt(auto& bucket, BucketTime cost_max) const {
+    if (now_ < initial_debt_end_) [[unlikely]] {
+      bucket.spend_until(initial_debt_end_);
+    }
     const BucketTime debt = bucket.get_debt(now_);
     if (debt <= 3 * kBucketSecond + 2 * DebtDiscount::kFactorMax * cost_max) [[likely]] {
       return debt;
@@ -176,6 +192,7 @@ class Limiter {
   }
 
   BucketTime now_ = 0;
+  BucketTime initial_debt_end_ = 0;
   uint32_t filters_in_use_ = 1;
   size_t charge_count_ = 0;
   /// A new flow needs the most: three of its service, two of its server and three of the site.

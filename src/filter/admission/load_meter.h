@@ -28,12 +28,12 @@ class LoadMeter {
     return word >> kEpochBitCount >> age;
   }
 
-  /// Returns the weight before `increment` is added: 0 if the count is below `credit`, else 1, and 2 and 3 from an
+  /// Returns the level before `increment` is added: 0 if the count is below `credit`, else 1, and 2 and 3 from an
   /// excess of about 85 and 680 units per second.
-  Weight add_load(uint32_t increment, uint32_t epoch, uint32_t credit = 0) {
+  LoadLevel add_load(uint32_t increment, uint32_t epoch, uint32_t credit = 0) {
     const uint32_t count = get_count(epoch);
-    if (count >= kCountMax) return kWeightMax;
-    credit = std::min(credit, kCountMax / 4);  // A saturated count keeps the highest weight when it halves.
+    if (count >= kCountMax) return kLoadLevelMax;
+    credit = std::min(credit, kCountMax / 4);  // A saturated count keeps the highest level when it halves.
     word_.store((count + std::min(increment, kCountMax)) << kEpochBitCount | epoch, std::memory_order_relaxed);
     return int{count >= credit} + int{count >= credit + 64 * kUnit} + int{count >= credit + 512 * kUnit};
   }

@@ -16,16 +16,19 @@ enum class Rank : uint8_t {
   kUnranked,       ///< The evidence is not yet looked up. It gets a token only while there is no contention.
 };
 
-/// How much traffic without a session a service or a port has received lately, beyond what its joins explain, from 0
-/// to kWeightMax. Within a rank the lowest goes first.
-using Weight = uint8_t;
-inline constexpr Weight kWeightMax = 3;
+/// How much traffic without a session a service or a port has recently received, beyond what its joins explain.
+using LoadLevel = uint8_t;
+inline constexpr LoadLevel kLoadLevelMax = 3;
 
+/// The order in which a contended bucket serves packets.
 struct Priority {
+  static constexpr uint8_t kSublevelMax = 3;
+  static_assert(kLoadLevelMax <= kSublevelMax);
+
   Rank rank = Rank::kUnranked;
-  Weight weight = 0;
+  uint8_t sublevel = 0;      ///< Within a rank the lowest goes first. For an attempt it is the LoadLevel.
   bool is_promoted = false;  ///< It goes between retries and first attempts, but keeps the reserve of `rank`.
-  bool has_weighted_competitors = false;  ///< Read only if `is_promoted`: retries of kWeightMax compete with it.
+  bool has_loaded_competitors = false;  ///< Read only if `is_promoted`: retries of kLoadLevelMax compete with it.
 };
 
 }  // namespace seawall::filter

@@ -36,8 +36,8 @@ class DebtDiscount {
   void reset() { word_.store(0, std::memory_order_relaxed); }
 
  private:
-  static constexpr BucketTime kTokenCountMax = 8;
-  /// The distance between the tolerances of two ranks. A token that counted for more would block a better rank.
+  static constexpr BucketTime kTokenCountMax = 4;
+  /// The distance between the tolerances of ranks 4 and 2. A token that counted for more would block known addresses.
   static constexpr BucketTime kFullCostMax = kBucketSecond / 10;
 
   std::atomic<BucketTime> word_;  ///< When the slow tokens are paid for. The lowest bits are `factor` - 1.
@@ -52,6 +52,7 @@ struct RankedBucket {
   std::array<TokenBucket, 4> reserves;
 
   BucketTime get_debt(BucketTime now) const { return total.get_debt(now) - discount.get_discount(now); }
+  void spend_until(BucketTime time) { total.spend_until(time); }
   void reset() {
     total.reset();
     discount.reset();

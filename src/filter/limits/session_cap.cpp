@@ -47,15 +47,15 @@ void SessionCap::begin_batch(const BatchContext& context) {
       std::ranges::any_of(spec.profiles, [](const auto& named) { return named.second.has_session_cap(); });
 }
 
-bool SessionCap::is_capped(const Packet& packet, const SessionPackets& session, bool is_sampled) {
+bool SessionCap::try_charge_packets(const Packet& packet, const SessionPackets& session, bool is_sampled) {
   const bool is_weak = session.proof != ProofLevel::kStrong;
-  if (!is_weak && !caps_all_sessions_ && !(has_profile_caps_ && packet.protocol == kProtocolUdp)) return false;
+  if (!is_weak && !caps_all_sessions_ && !(has_profile_caps_ && packet.protocol == kProtocolUdp)) return true;
   const rules::ServerRef server = rules_->find_server(packet.destination);
-  if (server.policy == nullptr) return false;
+  if (server.policy == nullptr) return true;
   const rules::CompiledService& service = server.policy->find_service(Transport{packet.protocol}, session.server_port);
   const rules::ServerLimits& limits = *service.limits;
   const std::optional<rules::TrafficRate> fixed_cap = find_fixed_cap(service, packet);
-  if (limits.session_cap == rules::SessionCap::kOff || (!is_weak && !fixed_cap)) return false;
+  if (limits.session_cap == rules::SessionCap::kOff || (!is_weak && !fixed_cap)) return true;
 
   const rules::TrafficRate cap = fixed_cap.value_or(limits.get_session_rate_cap());
   const auto get_flow_limits = [&] {
@@ -72,26 +72,26 @@ bool SessionCap::is_capped(const Packet& packet, const SessionPackets& session, 
   if (is_sampled && may_reach_another_filter(packet)) meter.report_sample(session.flow_hash, rule_version_);
   if (has_suspects_ && meter.is_metered(session.flow_hash)) {
     const FlowRate rate = meter.measure(session.flow_hash, packet.ip_length, get_flow_limits(), now_, session.count);
-    if (rate == FlowRate::kOverCap && fixed_cap) return true;
+    if (rate == FlowRate::kOverCap && fixed_cap) return false;
     if (is_weak && (rate != FlowRate::kNormal || needs_exact_count(limits, packet, filters_in_use_))) {
       const SiteLimit limit = find_limit();
-      if (rate >= FlowRate::kExcess && limit.get_debt() > SiteLimit::kBurstDebt) return true;
+      if (rate >= FlowRate::kExcess && limit.get_debt() > SiteLimit::kBurstDebt) return false;
       limit.add_usage(session.count, session.count * packet.ip_length);
-      return false;
+      return true;
     }
   }
-  if (!is_sampled) return false;
+  if (!is_sampled) return true;
   if (is_weak) {
     const SiteLimit limit = find_limit();
     const uint32_t estimated_count = SampleCountdown::kPeriod * session.count;
     limit.add_usage(estimated_count, estimated_count * packet.ip_length, /*is_estimate=*/true);
     if (limit.exceeds_equal_share() || needs_exact_count(limits, packet, filters_in_use_)) {
       meter.add_sample(session.flow_hash, packet.ip_length, get_flow_limits(), now_, session.count);
-      return false;
+      return true;
     }
   }
   if (fixed_cap) meter.add_sample(session.flow_hash, packet.ip_length, {cap, cap}, now_, session.count);
-  return false;
+  return true;
 }
 
 }  // namespace seawall::filter

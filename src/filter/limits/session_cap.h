@@ -25,9 +25,9 @@ class SessionCap {
 
   bool has_suspects() const { return has_suspects_; }
 
-  /// Returns whether a packet of an established session must be dropped. Only two kinds of packet need the call: those
-  /// that a SampleCountdown selects, and while has_suspects() those of RateMeter's suspects.
-  bool is_capped(const Packet& packet, const SessionPackets& session, bool is_sampled);
+  /// Returns false if the packets of an established session must be dropped. Only two kinds of packet need the call:
+  /// those that a SampleCountdown selects, and while has_suspects() those of RateMeter's suspects.
+  bool try_charge_packets(const Packet& packet, const SessionPackets& session, bool is_sampled);
 
  private:
   SharedState& state_;

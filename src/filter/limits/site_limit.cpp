@@ -100,7 +100,7 @@ double SiteLimit::compute_borrowing_divisor(const SiteLimitTable::Account& accou
   const BucketTime site_debt =
       account.site_bucket.get_debt(now_) +
       (account.unreported_nanoseconds.load(kRelaxed) & ~kQueuedBit) * (kBucketSecond / 1'000'000'000);
-  if (filters_in_use_ == 1 || site_debt >= kNoBorrowingDebt) return 0;
+  if (site_debt >= kNoBorrowingDebt) return 0;
   if (site_debt <= kWholeRateDebt) return 1;
   const double excess = static_cast<double>(site_debt - kWholeRateDebt) / (kNoBorrowingDebt - kWholeRateDebt);
   return 1 + (filters_in_use_ - 1) * excess * excess;
@@ -113,7 +113,6 @@ void SiteLimit::add_usage(uint32_t packet_count, uint32_t byte_count, bool is_es
     SiteLimitTable::Account& account = accounts_[index];
     const double seconds = static_cast<double>(counts[index]) / rates_[index];
     account.equal_share_bucket.try_take(now_, convert_seconds(seconds * filters_in_use_), kDebtMax);
-    if (filters_in_use_ == 1) continue;
     // At a low limit one sample can exceed the burst of borrowing. It lowers that rate through the site's bucket
     // instead.
     if (!is_estimate && equal_share_debt_ > kBurstDebt) {

@@ -43,6 +43,10 @@ class TokenBucket {
   }
 
   void take(BucketTime now, BucketTime cost) { try_take(now, cost, INT64_MAX); }
+  /// Raises the debt so that it lasts at least until `time`.
+  void spend_until(BucketTime time) {
+    if (spent_until_.load(std::memory_order_relaxed) < time) take(time, 0);
+  }
   void refund(BucketTime cost) { spent_until_.fetch_sub(cost, std::memory_order_relaxed); }
   void reset() { spent_until_.store(0, std::memory_order_relaxed); }
 

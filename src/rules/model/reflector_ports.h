@@ -3,9 +3,6 @@
 #include <array>
 #include <cstdint>
 
-#include "packet/wire.h"
-#include "rules/lookup/server_map.h"
-
 namespace seawall::rules {
 
 /// The UDP ports of services that answer spoofed requests: echo, QOTD, chargen, DNS, TFTP, portmap, NTP, NetBIOS, SNMP,
@@ -21,22 +18,6 @@ inline bool is_reflector_port(uint16_t port) {
     return bitmap;
   }();
   return (kBitmap[port / 8] >> port % 8 & 1) != 0;
-}
-
-/// A range as wide as a system's ephemeral ports also receives the replies to the server's own requests.
-inline bool may_hold_client_sockets(const CompiledService& service) {
-  constexpr int kEphemeralRangeWidthMin = 4096;
-  return service.ports.last - service.ports.first >= kEphemeralRangeWidthMin;
-}
-
-/// Returns whether `payload` starts like a standard DNS query with one question (RFC 1035, section 4.1.1), in a flow
-/// between `remote_port` 53 and a smaller range of ports. An outbound one counts as the server's own look-up.
-inline bool is_dns_query_at_narrow_range(const CompiledService& service, uint16_t remote_port, ByteView payload) {
-  constexpr uint16_t kDnsPort = 53;
-  constexpr uint32_t kOptionalFlags = 0x0130'0000;  // RD, AD and CD.
-  return remote_port == kDnsPort && service.ports.first != service.ports.last && !may_hold_client_sockets(service) &&
-         payload.size() >= 10 && (load_big_endian_32(&payload[2]) & ~kOptionalFlags) == 1 &&
-         load_big_endian_32(&payload[6]) == 0;
 }
 
 }  // namespace seawall::rules

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <thread>
 
 #include "packet/parser.h"
@@ -33,7 +31,7 @@ TEST(Budgets, AreDividedAmongTheFiltersInUse) {
   for (const int filter_count : {1, 16}) {
     TestFilter test;
     test.context.filters_in_use = filter_count;
-    EXPECT_NEAR(test.flood_udp(2s)[Reason::kAdmitted], 2500.0 / filter_count, 2);
+    EXPECT_NEAR(test.flood_udp(2s)[Reason::kAdmitted], 2400.0 / filter_count, 2);
   }
 }
 
@@ -96,7 +94,7 @@ TEST(OutOfState, StartsNoFlowButRanksTheNextPacketAboveAFlood) {
   EXPECT_EQ(test.get_reason(make_tcp(kPlayer, 1, kTcpSyn)), Reason::kFlowBudget);
 }
 
-TEST(Budgets, StartWithABurst) {
+TEST(Budgets, AllowABurstAfterAQuietPeriod) {
   TestFilter test;
   EXPECT_EQ(test.flood_udp(6ms)[Reason::kAdmitted], 300);
 }
@@ -419,9 +417,8 @@ TEST(Challenge, AnswersAboveTheAllowanceGoBeforeAFloodAtAllPorts) {
   EXPECT_LE(count_refused_answers(false), kRefusedAnswerCountMax);
 }
 
-TEST(KnownChallengeIssues, AnswersGoBeforeAFloodAtAllPortsBesideRetriesAtAFloodedPort) {
-  const int refused_count = count_refused_answers(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(refused_count, kRefusedAnswerCountMax), "refused_count");
+TEST(Challenge, AnswersGoBeforeAFloodAtAllPortsBesideRetriesAtAFloodedPort) {
+  EXPECT_LE(count_refused_answers(true), kRefusedAnswerCountMax);
 }
 
 TEST(Challenge, AnswersAtOtherPortsKeepOutNoRetryAtAFloodedPort) {

@@ -1,6 +1,5 @@
 #include "filter/admission/budget_divisor.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -19,6 +18,7 @@ constexpr int kEndMillisecond = 9000;
 struct FilterInput {
   bool is_flooded;
   int filters_in_use;
+  bool is_in_use = true;
 };
 
 /// Returns a filter's input at a time in milliseconds since the change.
@@ -40,7 +40,8 @@ Outcome run_site(int filter_count, const Schedule& get_input) {
     int token_count = 0;
     for (int index = 0; index < filter_count; ++index) {
       const FilterInput input = get_input(index, millisecond - kChangeMillisecond);
-      limiters[index].begin_batch(now, divisors[index].update_divisor(now, input.filters_in_use));
+      limiters[index].begin_batch(now, divisors[index].update_divisor(now, input.filters_in_use),
+                                  divisors[index].update_share_start(now, input.is_in_use));
       for (const Rank rank :
            {Rank::kVerified, Rank::kKnownAddress, Rank::kRetry, Rank::kFirstAttempt, Rank::kInvalid}) {
         for (; input.is_flooded && limiters[index].add_charge(buckets[index], kRate, {rank}); ++token_count) {
@@ -55,16 +56,15 @@ Outcome run_site(int filter_count, const Schedule& get_input) {
   return outcome;
 }
 
-/// Each of the `joining_count` filters that come into use may add a second of its share.
-void expect_budget_is_kept_and_used(int filter_count, int joining_count, const Schedule& get_input) {
+void expect_budget_is_kept_and_used(int filter_count, const Schedule& get_input) {
   const Outcome outcome = run_site(filter_count, get_input);
-  EXPECT_LE(outcome.burst_max, kRate + kRate * joining_count / filter_count) << filter_count << " filters";
+  EXPECT_LE(outcome.burst_max, kRate) << filter_count << " filters";
   EXPECT_NEAR(outcome.final_rate, kRate, kRate * 0.01) << filter_count << " filters";
 }
 
 TEST(BudgetDivisor, KeepsTheBudgetWhenFiltersLeaveAfterSpendingTheirBurst) {
   for (const int filter_count : {2, 3, 5, 16}) {
-    expect_budget_is_kept_and_used(filter_count, 0, [&](int index, int millisecond) -> FilterInput {
+    expect_budget_is_kept_and_used(filter_count, [&](int index, int millisecond) -> FilterInput {
       // Every 10 ms one more filter has spent its burst and left, and the flood moves to the next.
       const int left_count = std::clamp(millisecond / 10, 0, filter_count - 1);
       return {millisecond >= 0 && index == left_count, filter_count - left_count};
@@ -74,28 +74,27 @@ TEST(BudgetDivisor, KeepsTheBudgetWhenFiltersLeaveAfterSpendingTheirBurst) {
 
 TEST(BudgetDivisor, KeepsTheBudgetWhileOneFilterDoesNotKnowThatOthersJoined) {
   for (const int filter_count : {2, 3, 16}) {
-    expect_budget_is_kept_and_used(filter_count, filter_count - 1, [&](int index, int millisecond) -> FilterInput {
-      return {millisecond >= 0, index != 0 || millisecond >= 120 ? filter_count : 1};
+    expect_budget_is_kept_and_used(filter_count, [&](int index, int millisecond) -> FilterInput {
+      return {millisecond >= 0, index != 0 || millisecond >= 120 ? filter_count : 1, index == 0 || millisecond >= 0};
     });
   }
 }
 
 TEST(BudgetDivisor, KeepsTheBudgetWhenRoutersBeginToUseDegradedFilters) {
   for (const int filter_count : {2, 3, 16}) {
-    expect_budget_is_kept_and_used(filter_count, filter_count - 1, [&](int index, int millisecond) -> FilterInput {
+    expect_budget_is_kept_and_used(filter_count, [&](int index, int millisecond) -> FilterInput {
       if (index == 0 && millisecond < 0) return {millisecond >= -10, 1};
-      return {millisecond >= 0, filter_count};
+      return {millisecond >= 0, filter_count, millisecond >= 0};
     });
   }
 }
 
-// A known issue of the README. Release 0.1.0 kept this bound.
 TEST(BudgetDivisor, FiltersThatComeIntoUseAddNoBurst) {
   const Outcome outcome = run_site(16, [](int index, int millisecond) -> FilterInput {
     if (index == 0 && millisecond < 0) return {millisecond >= -10, 1};
-    return {millisecond >= 0, 16};
+    return {millisecond >= 0, 16, millisecond >= 0};
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(outcome.burst_max, kRate), "burst_max");
+  EXPECT_LE(outcome.burst_max, kRate);
 }
 
 }  // namespace

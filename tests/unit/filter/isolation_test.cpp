@@ -210,6 +210,29 @@ TEST(SiteBudget, BoundsCarpetBombingAndServesAQuietServiceFirst) {
   }
 }
 
+TEST(SiteBudget, BlocksJoinsWithinAServersBudgetOnlyOnceAFloodExceedsIt) {
+  constexpr uint32_t kClientCount = 40;
+  constexpr uint32_t kAttemptCount = 3;
+  const auto count_admitted_clients = [&](int site_flow_rate) {
+    TestFilter test("[limits.default]\nflows_per_second = 1000\n[site]\nflows_per_second = " +
+                    std::to_string(site_flow_rate));
+    const auto make_flood_packet = [](uint32_t number) {
+      const uint32_t flow = number / 2 + number % 2 * 12'500;  // Each flow retries.
+      return make_udp(make_spoofed_address(flow), 1024, Address::from_ipv4(kServer.to_ipv4() + flow % 200));
+    };
+    test.send_traffic(40'000, 2s, make_flood_packet);
+    std::set<uint32_t> admitted_clients;
+    for (uint32_t attempt = 0; attempt < kAttemptCount * kClientCount; ++attempt) {
+      test.send_traffic(40'000, 1000ms / kClientCount, make_flood_packet);
+      const uint32_t client = kPlayer.to_ipv4() + attempt % kClientCount;
+      if (test.is_forwarded(make_udp(Address::from_ipv4(client), 1))) admitted_clients.insert(client);
+    }
+    return admitted_clients.size();
+  };
+  EXPECT_EQ(count_admitted_clients(500'000), kClientCount);
+  EXPECT_LT(count_admitted_clients(5000), kClientCount) << "nothing tells these clients from the flood";
+}
+
 TEST(SiteBudget, GivesFlowsThatAreNeverConfirmedAFifth) {
   const uint32_t packet_size = get_ip_packet_size(make_udp(kPlayer, 1));
   for (const std::string& limit :

@@ -164,7 +164,7 @@ TEST(Allowance, ExcessAtAFloodedPortGoesBeforeAReflectionFlood) {
 TEST(FirstPackets, FromAReflectorGetASixteenthWithoutContention) {
   TestFilter test(make_profile_rules(kFirstPackets));
   auto counts =
-      test.send_traffic(800, 20s, [](uint32_t number) { return make_udp(make_spoofed_address(number % 100), 123); });
+      test.send_traffic(800, 20s, [](uint32_t number) { return make_udp(make_spoofed_address(number), 123); });
   EXPECT_NEAR(counts[Reason::kAdmitted], 1270, 10);
   EXPECT_EQ(counts[Reason::kProvisional], 0);
   EXPECT_GT(counts[Reason::kInvalidFirstPacket], 9000);
@@ -225,56 +225,6 @@ TEST(RunningFlows, LoseOnePacketEachBesideAFloodOfInvalidPackets) {
                                   [](uint32_t number) { return make_data_packet(make_spoofed_address(number % 200)); });
   EXPECT_EQ(counts[Reason::kAdmitted], 200);
   EXPECT_GE(counts[Reason::kProvisional], 1600);
-}
-
-TEST(ReflectorPorts, OfRepliesAndPeersGetTheWholeBudgetUntilTheyExceedIt) {
-  for (const uint16_t port : {53, 40'000}) {
-    TestFilter test("[[server]]\naddress = '203.0.113.10'\nservices = ['udp/*', 'udp/53']");
-    const auto make_packet = [port](uint32_t number) {
-      return make_udp(make_spoofed_address(number % 9), 53, kServer, port);
-    };
-    EXPECT_EQ(test.send_traffic(800, 5s, make_packet)[Reason::kAdmitted], 4000);
-    test.send_traffic(500'000, 1s, make_packet);
-    EXPECT_NEAR(test.send_traffic(500'000, 2s, make_packet)[Reason::kInvalidFirstPacket], 1'000'000 - 125, 5);
-  }
-}
-
-TEST(ReflectorPorts, PlayerAtAReflectorPortLosesNothingWithoutAFlood) {
-  for (const uint32_t filter_count : {3, 16}) {
-    for (const uint16_t source_port : {1434, 11'211, 11'212}) {
-      TestFilter test;
-      test.context.filters_in_use = filter_count;
-      auto counts = test.send_traffic(50, 5s, [=](uint32_t) { return make_udp(kPlayer, source_port); });
-      EXPECT_EQ(counts[Reason::kAdmitted] + counts[Reason::kProvisional], 250) << filter_count << " " << source_port;
-    }
-  }
-}
-
-TEST(ReflectorPorts, OfANatOrOfRepliesToANarrowRangeGetASixteenthOnlyAboveTheBudget) {
-  for (const auto& [source_port, port] : {std::pair<uint16_t, uint16_t>{1900, kGamePort}, {53, 51'000}}) {
-    TestFilter test("[[server]]\naddress = '203.0.113.10'\nservices = ['udp/27015', 'udp/50000-52000']");
-    const auto make_packet = [&](uint32_t number) {
-      return make_udp(make_spoofed_address(number % 9), source_port, kServer, port);
-    };
-    EXPECT_EQ(test.send_traffic(800, 5s, make_packet)[Reason::kAdmitted], 4000);
-    for (const int rate : {1250, 50'000}) {
-      test.send_traffic(rate, 2s, make_packet);
-      EXPECT_NEAR(test.send_traffic(rate, 2s, make_packet)[Reason::kInvalidFirstPacket], 2 * rate - 125, 5);
-      EXPECT_EQ(test.get_reason(make_udp(kPlayer, rate, kServer, port)), Reason::kAdmitted);
-    }
-  }
-}
-
-TEST(ReflectorPorts, OfANatLeaveTheBudgetOfTheSiteToFirstAttempts) {
-  TestFilter test("[site]\nflows_per_second = 2000");
-  const auto make_packet = [](uint32_t number) {
-    return make_udp(make_spoofed_address(number % 4000), 1900, Address::from_ipv4(kServer.to_ipv4() + number % 10));
-  };
-  test.send_traffic(8000, 2s, make_packet);
-  for (uint32_t number = 10'000; number < 10'200; ++number) {
-    test.send_traffic(8000, 10ms, make_packet);
-    ASSERT_TRUE(test.is_forwarded(make_udp(make_spoofed_address(number), 5000))) << number;
-  }
 }
 
 TEST(Profile, GivesTheBudgetOfNewFlowsUnlessTheLimitsStateOne) {

@@ -136,7 +136,7 @@ TEST(RunningUdp, OneSourceKeepsTheVerifiedRankForFiveFlowsAtMost) {
     return test.state.flow_cache.locate_flow(test.state.hash_flow(TestFilter::make_key(make_udp(kPlayer, port))));
   };
   for (uint16_t index = 0; index < kFlowCount; ++index) {
-    locate_flow(5000 + index).insert_entry({.priority = {Rank::kVerified, 0}}, FlowCache::to_time(test.context.now));
+    locate_flow(5000 + index).insert_entry({.rank = Rank::kVerified}, FlowCache::to_time(test.context.now));
     test.context.now += 250ms;
   }
   test.send_traffic(100, 30s, [](uint32_t number) { return make_udp(kPlayer, 5000 + number % kFlowCount); });
@@ -144,7 +144,7 @@ TEST(RunningUdp, OneSourceKeepsTheVerifiedRankForFiveFlowsAtMost) {
   for (uint16_t index = 0; index < kFlowCount; ++index) {
     const auto entry = locate_flow(5000 + index).touch_entry(FlowCache::to_time(test.context.now));
     ASSERT_TRUE(entry);
-    verified_count += entry->priority.rank == Rank::kVerified ? 1 : 0;
+    verified_count += entry->rank == Rank::kVerified ? 1 : 0;
   }
   EXPECT_GE(verified_count, 1);
   EXPECT_LE(verified_count, 5);

@@ -29,10 +29,10 @@ class TestSite {
   };
 
   explicit TestSite(uint32_t filter_count) {
-    for (NodeId id = 0; id < filter_count; ++id) {
+    for (uint32_t id = 0; id < filter_count; ++id) {
       Node& node = nodes.emplace_back();
       node.context.filters_in_use = node.test.context.filters_in_use = filter_count;
-      for (NodeId other = 0; other < filter_count; ++other) node.context.other_filters.set(other, other != id);
+      for (uint32_t other = 0; other < filter_count; ++other) node.context.other_filters.set(other, other != id);
       node.poll_time = now_ + id % 10 * 1ms;
     }
     offer_traffic({}, 100ms);
@@ -141,7 +141,7 @@ class TestSite {
   }
 
   void exchange_reports() {
-    for (NodeId source = 0; source < nodes.size(); ++source) {
+    for (uint32_t source = 0; source < nodes.size(); ++source) {
       Node& node = nodes[source];
       node.context.now = now_;
       node.context.rules = node.test.context.rules;
@@ -150,7 +150,8 @@ class TestSite {
       node.exchange.send_reports(node.context);
       for (const auto& [target, messages] : std::exchange(node.context.sent_messages, {})) {
         if (node.partition != nodes[target].partition) continue;
-        for (const auto& message : messages) reports_.push_back({now_ + report_delay, source, target, message});
+        for (const auto& message : messages)
+          reports_.push_back({now_ + report_delay, static_cast<NodeId>(source), target, message});
       }
     }
     for (; !are_reports_stalled && !reports_.empty() && reports_.front().arrival_time <= now_; reports_.pop_front()) {
@@ -241,6 +242,8 @@ TEST_P(SiteLimitTest, CrashOfOtherFiltersCostsAStreamNoPacket) {
   EXPECT_EQ(count_drops({0.85}, 1s), 0);
   for (size_t id = 1; id <= nodes.size() / 2; ++id) nodes[id].partition = id;
   EXPECT_EQ(count_drops({0.85}, 4s), 0);
+  nodes[0].context.filters_in_use = nodes[0].test.context.filters_in_use = (nodes.size() + 1) / 2;
+  EXPECT_EQ(count_drops({0.85}, 1s), 0) << "after the trackers have removed them";
 }
 
 TEST_P(SiteLimitTest, StreamNearItsLimitMovesWithoutALoss) { EXPECT_EQ(count_drops_of_moving_stream(0.95), 0); }
@@ -342,7 +345,7 @@ TEST(SiteLimit, ReportsThatArriveTogetherAfterAStallCostNoPacket) {
 std::vector<soft_state::Message> list_reports(uint32_t filter_count, uint32_t server_count, uint32_t packet_rate) {
   TestSite::Node node;
   node.context.filters_in_use = filter_count;
-  for (NodeId id = 1; id < filter_count; ++id) node.context.other_filters.set(id);
+  for (uint32_t id = 1; id < filter_count; ++id) node.context.other_filters.set(id);
   for (uint32_t number = 0; number < packet_rate; ++number) {
     const uint32_t server_index = number % server_count;
     SiteLimit(node.test.state.site_limits, {Address::from_ipv4(server_index)}, server_index, {200'000, 125'000'000},

@@ -1,0 +1,76 @@
+#include <gtest/gtest-spi.h>
+
+#include "tests/unit/filter/test_filter.h"
+
+namespace seawall::filter {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(BudgetBursts, RestartsOfAFilterAddNoBurst) {
+  constexpr int kFlowRate = 1000;
+  constexpr int kDurationSeconds = 4;
+  int admitted_count = 0;
+  for (int second = 0; second < kDurationSeconds; ++second) {
+    TestFilter restarted("[limits.default]\nflows_per_second = " + std::to_string(kFlowRate));
+    restarted.context.share_start = restarted.context.now;
+    admitted_count += restarted.flood_udp(1s)[Reason::kAdmitted];
+  }
+  EXPECT_LE(admitted_count, kFlowRate * (kDurationSeconds + 1) + 4 * kDurationSeconds);
+}
+
+TEST(BudgetBursts, ServerTotalHoldsWhenAFloodResumes) {
+  constexpr int kFlowRate = 200;
+  constexpr int kFloodRate = 900;
+  TestFilter test(
+      "[[server]]\naddress = '203.0.113.10'\nservices = ['udp/2000', 'udp/2002', 'udp/2004']\n"
+      "[limits.default]\nflows_per_second = " +
+      std::to_string(kFlowRate));
+  const auto count_admitted_flows = [&](int packet_rate, Duration duration) {
+    return test.send_traffic(packet_rate, duration, [](uint32_t number) {
+      return make_udp(make_spoofed_address(number), 1024, kServer, 2000 + number % 3 * 2);
+    })[Reason::kAdmitted];
+  };
+  count_admitted_flows(kFloodRate, 10s);
+  EXPECT_LE(count_admitted_flows(kFloodRate, 1s), kFlowRate * (1 + 1) + 4);
+  count_admitted_flows(kFloodRate / 10, 3s);
+  const int admitted_count = count_admitted_flows(kFloodRate, 500ms);
+  constexpr double kBound = kFlowRate * (0.5 + 1) + 4;
+  EXPECT_LE(admitted_count, kBound);
+}
+
+TEST(BudgetBursts, FilterStartsWithoutABurst) {
+  TestFilter test("[limits.default]\nflows_per_second = 1000");
+  test.context.share_start = test.context.now;
+  EXPECT_LE(test.flood_udp(100ms)[Reason::kAdmitted], 100 + 4);
+}
+
+/// A known issue: release 0.1.0 kept to a burst of 2 s of a filter's share, and 4 packets.
+TEST(BudgetBursts, LowRateAddsAtMostFourFlowsPerFilter) {
+  TestFilter test("[limits.default]\nflows_per_second = 2");
+  test.context.filters_in_use = 4;
+  auto counts = test.flood_with_retries(1s);
+  const int admitted_count = counts[Reason::kAdmitted] + counts[Reason::kAdmittedRetry];
+  EXPECT_LE(admitted_count, 0.5 * (1 + 1) + 8) << "the documented bound";
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(admitted_count, 0.5 * (1 + 2) + 4), "admitted_count");
+}
+
+TEST(BudgetBursts, FilterThatStartsDuringAFloodServesPlayersAtOnce) {
+  TestFilter test;
+  test.context.filters_in_use = 4;
+  test.context.share_start = test.context.now;
+  const PacketSpec running_flow = make_udp(kPlayer, 1);
+  test.state.add_hints(std::array{Hint{TestFilter::make_key(running_flow), HintKind::kActiveFlow}}, test.context.now);
+  for (uint32_t number = 1; number <= 100; ++number) {
+    const Address client = Address::from_ipv4(kPlayer.to_ipv4() + number);
+    test.add_session(make_tcp(client, 1, kTcpAck));
+    ASSERT_TRUE(test.is_forwarded(make_udp(client, 1))) << number;
+    ASSERT_TRUE(test.is_forwarded(make_udp(client, 1))) << number;
+    ASSERT_TRUE(test.is_forwarded(make_udp(client, 1, Address::from_ipv4(kServer.to_ipv4() + 1)))) << number;
+    for (int count = 0; count < 10; ++count) ASSERT_TRUE(test.is_forwarded(running_flow)) << number;
+    test.flood_with_retries(10ms);
+  }
+}
+
+}  // namespace
+}  // namespace seawall::filter
