@@ -66,7 +66,7 @@ class RuleCounters {
   uint64_t version_ = 0;
   mutable std::mutex mutex_;  ///< Guards names_, and which rule each count belongs to.
   std::vector<std::string> names_;
-  std::array<Counter, rules::kRuleCountMax> counts_;
+  std::array<Counter, rules::kRuleCountMax + rules::kTimedBlockCountMax> counts_;
 };
 
 }  // namespace seawall::filter

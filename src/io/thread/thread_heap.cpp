@@ -25,6 +25,8 @@ HeapReservation::HeapReservation(size_t size) {
 void configure_allocator() {
   mallopt(M_ARENA_MAX, kArenaCountMax);
   mallopt(M_MMAP_THRESHOLD, kArenaBlockSizeMax);
+  // Blocks in fast bins do not coalesce, so a few of them would keep all memory of a finished request in its arena.
+  mallopt(M_MXFAST, 0);
   mallopt(M_TRIM_THRESHOLD, kArenaBlockSizeMax / 4);
 }
 

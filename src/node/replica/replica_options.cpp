@@ -12,7 +12,7 @@
 #include "rules/changes/rule_editor.h"
 #include "rules/formats/codec.h"
 #include "rules/formats/parser.h"
-#include "rules/lookup/compile_matcher.h"
+#include "rules/lookup/block_matcher.h"
 
 namespace seawall {
 namespace {
@@ -27,7 +27,7 @@ std::optional<replication::RuleSet> load_initial_rules(const std::filesystem::pa
     const rules::Spec spec = rules::load_rules(path);
     rules::require_spare_versions(spec.version, 0);
     // Only for its errors: no push replaces an initial set that the primary holds.
-    for (const bool is_for_blocks : {false, true}) rules::compile_matcher(spec, is_for_blocks);
+    rules::validate_rule_overlap(spec);
     replication::RuleSet rule_set{.id = {.version = spec.version},
                                   .author = replication::kInitialRulesAuthor,
                                   .push_time = std::time(nullptr),

@@ -59,6 +59,7 @@ class RuleEditQueue {
   const Clock& clock_;
   const Store& store_;
   const ViewState& view_;
+  const PeerTable& peers_;
   RuleLibrary& library_;
   std::vector<std::pair<uint64_t, SharedBytes>> offered_edits_;
   std::map<uint64_t, Probe> probes_;  ///< By token.

@@ -137,7 +137,6 @@ void Impact::extrapolate_counts(double factor) {
 }
 
 TupleEvaluator::TupleEvaluator(const Spec& spec) : tuple_spec_{.lists = spec.lists} {
-  std::vector<uint32_t> block_indexes;
   std::vector<uint32_t> deciding_indexes;
   for (uint32_t index = 0; index < spec.rules.size(); ++index) {
     const Rule& rule = spec.rules[index];
@@ -149,10 +148,9 @@ TupleEvaluator::TupleEvaluator(const Spec& spec) : tuple_spec_{.lists = spec.lis
     if (rule.match.tcp_flags.mask != 0) match.protocols = {{kProtocolTcp, kProtocolTcp}};
     tuple_spec_.rules.push_back({.action = rule.action, .match = std::move(match)});
     const bool is_terminal = rule.action == Action::kAllow || rule.action == Action::kDeny;
-    if (rule.action == Action::kBlock) block_indexes.push_back(index);
     if (is_terminal && !has_other_conditions_.back()) deciding_indexes.push_back(index);
   }
-  block_rules_ = Matcher(tuple_spec_, block_indexes);
+  block_rules_ = BlockMatcher(tuple_spec_);
   deciding_rules_ = Matcher(tuple_spec_, deciding_indexes);
 }
 

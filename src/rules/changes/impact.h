@@ -90,7 +90,7 @@ class TupleEvaluator {
   Spec tuple_spec_;                         ///< The lists, and the rules with only their conditions on the 5-tuple.
   std::vector<bool> has_other_conditions_;  ///< By rule index.
   std::vector<Match> other_conditions_;     ///< By rule index.
-  Matcher block_rules_;
+  BlockMatcher block_rules_;
   Matcher deciding_rules_;
 };
 

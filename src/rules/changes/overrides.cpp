@@ -24,11 +24,11 @@ std::string make_block_name(const Prefix& source, const std::optional<OverrideTa
   return name;
 }
 
+}  // namespace
+
 OverrideTarget make_server_target(const Server& server, bool is_shared) {
   return {server.address, describe_server(server), is_shared ? std::optional(server.policy->services) : std::nullopt};
 }
-
-}  // namespace
 
 std::optional<OverrideTarget> find_override_target(const Spec& spec, std::string_view server) {
   if (server.empty()) return std::nullopt;
@@ -63,31 +63,16 @@ std::vector<Rule> make_block_rules(const Prefix& source, const std::optional<Ove
   return rules;
 }
 
-std::vector<Rule> retarget_block(const Rule& rule, std::span<const Server> previous_servers,
-                                 std::span<const Server> servers) {
-  if (rule.match.source.prefixes.empty()) return {};
-  const Prefix& source = rule.match.source.prefixes[0];
-  const auto is_blocked = [&](const Server& server) {
-    return !server.name.empty() && is_timed_block_of(rule, source, make_server_target(server, /*is_shared=*/true));
-  };
-  auto blocked = std::ranges::find_if(previous_servers, is_blocked);
-  if (blocked == previous_servers.end()) {
-    blocked = std::ranges::find_if(servers, is_blocked);  // It was removed, and is listed again.
-    if (blocked == servers.end()) return {};
-  }
-  const Server* successor = find_successor(*blocked, previous_servers, servers);
-  if (successor == nullptr) return {};
-  std::vector<Rule> rules = make_block_rules(source, make_server_target(*successor, servers.size() > 1));
-  for (Rule& added : rules) added.expiry_time = rule.expiry_time;
-  return rules;
+bool has_block_name(const Rule& rule, const Prefix& source, const OverrideTarget& target) {
+  return std::ranges::any_of(std::array{kAnyProtocol, kProtocolTcp, kProtocolUdp},
+                             [&](uint8_t protocol) { return rule.name == make_block_name(source, target, protocol); });
 }
 
 bool is_timed_block_of(const Rule& rule, const Prefix& source, const std::optional<OverrideTarget>& target) {
-  const auto has_name = [&](uint8_t protocol) { return rule.name == make_block_name(source, target, protocol); };
   if (!is_timed_block(rule) || rule.match.source != AddressMatch{{source}}) return false;
   if (!target) return true;
   if (!target->services) return rule.match.destination == AddressMatch{{make_host_prefix(target->address)}};
-  return std::ranges::any_of(std::array{kAnyProtocol, kProtocolTcp, kProtocolUdp}, has_name);
+  return has_block_name(rule, source, *target);
 }
 
 std::optional<Mode> find_mode(const Spec& spec, const Address& address) {

@@ -26,16 +26,13 @@ std::optional<OverrideTarget> find_override_target(const Spec& spec, std::string
 /// another server may have the same port in the other protocol, and else a single one.
 std::vector<Rule> make_block_rules(const Prefix& source, const std::optional<OverrideTarget>& target);
 
-/// If `rule` is part of a block for a named one of `previous_servers`, returns all rules of that block for the server
-/// of `servers` that has its name or has replaced it. Otherwise returns none. Both lists are of the rule's destination.
-std::vector<Rule> retarget_block(const Rule& rule, std::span<const Server> previous_servers,
-                                 std::span<const Server> servers);
+OverrideTarget make_server_target(const Server& server, bool is_shared);
+/// Returns whether make_block_rules gives a rule of `source` at `target` the name of `rule`, for any services.
+bool has_block_name(const Rule& rule, const Prefix& source, const OverrideTarget& target);
 
 /// Returns whether `rule` is a timed block of `source` at `target`, whatever its services were. Without a `target`, at
 /// any.
 bool is_timed_block_of(const Rule& rule, const Prefix& source, const std::optional<OverrideTarget>& target);
-
-inline bool is_timed_block(const Rule& rule) { return rule.action == Action::kBlock && rule.expiry_time; }
 
 /// Returns the mode that applies to `address`, unless it is outside every protected prefix.
 std::optional<Mode> find_mode(const Spec& spec, const Address& address);

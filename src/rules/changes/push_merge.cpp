@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "rules/changes/item_counter.h"
 #include "rules/formats/codec.h"
 #include "rules/model/validation.h"
 
@@ -19,27 +20,6 @@ Address get_group(const ServerMode& mode) { return mode.address; }
 
 bool is_conflicting(const Rule& left, const Rule& right) { return left.name == right.name; }
 bool is_conflicting(const ServerMode& left, const ServerMode& right) { return left.address == right.address; }
-
-std::string describe_item(const Server& server) { return describe_server(server); }
-std::string describe_item(const Rule& rule) { return rule.name; }
-std::string describe_item(const ServerMode& mode) { return to_string(mode.address); }
-
-/// Counts items, and remembers the first for a message.
-class ItemCounter {
- public:
-  void add_item(const auto& item) {
-    if (count_++ == 0) example_ = describe_item(item);
-  }
-  void append_note(std::string_view subject, std::vector<std::string>& notes) const {
-    if (count_ == 0) return;
-    notes.push_back(
-        fmt::format("{}: {}{}", subject, example_, count_ > 1 ? fmt::format(" and {} more", count_ - 1) : ""));
-  }
-
- private:
-  size_t count_ = 0;
-  std::string example_;
-};
 
 struct MergeContext {
   std::vector<uint64_t> replaced_hashes;

@@ -1,5 +1,6 @@
 #include "rules/changes/rule_editor.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -8,11 +9,13 @@
 #include "rules/changes/diff.h"
 #include "rules/changes/hazards.h"
 #include "rules/changes/impact.h"
+#include "rules/changes/item_counter.h"
+#include "rules/changes/override_moves.h"
 #include "rules/changes/overrides.h"
 #include "rules/changes/push_merge.h"
 #include "rules/formats/codec.h"
 #include "rules/formats/syntax.h"
-#include "rules/lookup/compile_matcher.h"
+#include "rules/lookup/block_matcher.h"
 #include "rules/model/validation.h"
 
 namespace seawall::rules {
@@ -147,6 +150,41 @@ void record_replaced_server(const Server& server, std::span<const Server> succes
   record_replaced_item(server, /*is_removed=*/successor == successors.end(), log);
 }
 
+template <typename Item>
+void record_item_moves(const ItemMoves<Item>& moves, ChangeLog& log) {
+  absl::flat_hash_set<uint64_t> added_identities;
+  for (const Item& item : moves.added) added_identities.insert(hash_identity(item));
+  for (const std::vector<Item>* items : {&moves.ended, &moves.outdated}) {
+    for (const Item& item : *items) record_replaced_item(item, !added_identities.contains(hash_identity(item)), log);
+  }
+}
+
+void record_moves(const OverrideMoves& moves, ChangeLog& log) {
+  record_item_moves(moves.blocks, log);
+  record_item_moves(moves.modes, log);
+}
+
+/// Returns the moves of the overrides that a push keeps. A mode that only files have set, or that this push sets, is
+/// declared for its address.
+OverrideMoves plan_push_moves(const Spec& current, const Spec& merged) {
+  ServerEditPlan plan;
+  for (const auto& [spec, other] : {std::pair{&current, &merged}, {&merged, &current}}) {
+    for (const Server& server : list_missing_servers(spec->servers, *other)) {
+      const std::span<const Server> servers = find_servers(merged, server.address);
+      plan.servers_by_address.try_emplace(server.address, servers.begin(), servers.end());
+    }
+  }
+  std::vector<ServerMode> modes;
+  std::ranges::copy_if(merged.modes, std::back_inserter(modes), [&](const ServerMode& mode) {
+    return mode.origin.is_edit && std::ranges::binary_search(current.modes, mode.address, {}, &ServerMode::address);
+  });
+  return plan_override_moves(current, plan, merged.rules, modes);
+}
+
+void append_texts(const std::vector<std::string>& texts, std::vector<std::string>& destination) {
+  destination.insert(destination.end(), texts.begin(), texts.end());
+}
+
 void record_planned_renames(const Spec& current, const ServerEditPlan& plan, ChangeLog& log) {
   std::vector<Server> previous_servers;
   std::vector<Server> planned_servers;
@@ -250,7 +288,6 @@ ChangeResult RuleEditor::apply_request(const ChangeRequest& request, int64_t now
             "the request is older than the record of changes, and may have taken effect; check `seawall rules "
             "history`, and repeat it at a node that is ready"};
   }
-  const ServersByAddress blocked_servers = list_blocked_servers();
   Attempt attempt{request, {.version = spec_.version + 1, .request_id = request.id, .time = now}};
   try {
     attempt.record.author = parse_free_text(request.author);
@@ -274,7 +311,6 @@ ChangeResult RuleEditor::apply_request(const ChangeRequest& request, int64_t now
     attempt.result.status = ChangeStatus::kApplied;
     spec_.version = attempt.record.version;
     log_.add_record(std::move(attempt.record));
-    retarget_timed_blocks(blocked_servers, attempt.result.notes);
   }
   attempt.result.version = spec_.version;
   attempt.result.server_count = spec_.servers.size();
@@ -316,7 +352,11 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
   }
   std::erase_if(file.rules, [&](const Rule& rule) { return has_expired(rule, attempt.record.time); });
   const std::vector<Server> unlisted_servers = list_missing_servers(file.servers, spec_);
+  const Spec file_overrides{.rules = file.rules, .modes = file.modes};
   Spec merged = merge_push(spec_, log_, std::move(file), push, attempt.result.notes);
+  OverrideMoves moves = plan_push_moves(spec_, merged);
+  moves.apply_to(merged);
+  append_texts(moves.notes, attempt.result.notes);
   const bool is_stale = !push.is_rollback && file_version <= log_.policy_version;
   if (is_stale) keep_shipped_profiles(spec_, merged);
   if (is_stale && sort_edited_blocks(merged.rules) == sort_edited_blocks(spec_.rules)) merged.rules = spec_.rules;
@@ -333,9 +373,11 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
         file_version, cause, spec_.version + 1);
   }
   if (merged.rules != spec_.rules || merged.lists != spec_.lists) {
-    for (const bool is_for_blocks : {false, true}) compile_matcher(merged, is_for_blocks);  // Only for its errors.
+    validate_blocks(merged);
+    compile_other_rules(merged);  // Only for its errors.
   }
   attempt.result.hazards = find_hazards(spec_, merged);
+  append_texts(moves.hazards, attempt.result.hazards);
   if (may_undo_unrecorded_edits(log_, push)) {
     add_unrecorded_edit_hazard("overwrite", list_missing_servers(spec_.servers, merged), attempt.result.hazards);
   }
@@ -360,6 +402,13 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
     // A repetition must ignore the same servers, even if this push has changed the one that replaced them.
     log_.ensure_removals_recorded(hash_absent_identities(unlisted_servers, merged));
   }
+  // An ended override is recorded only to keep a repetition of the file from adding it, so a rollback restores the
+  // others.
+  std::erase_if(moves.blocks.ended,
+                [&](const Rule& rule) { return std::ranges::count(file_overrides.rules, rule) == 0; });
+  std::erase_if(moves.modes.ended,
+                [&](const ServerMode& mode) { return std::ranges::count(file_overrides.modes, mode) == 0; });
+  record_moves(moves, log_);
   update_unknown_origins(push, restored_log, log_);
   ChangeRecord& record = attempt.record;
   const std::vector<Change> changes = diff_specs(spec_, merged);
@@ -380,6 +429,13 @@ void RuleEditor::apply_operation(const ServerEdit& edit, Attempt& attempt) {
   ServerEditPlan plan = plan_server_edit(spec_, edit);
   if (plan.servers_by_address.empty()) return;
   if (auto hazard = find_removal_hazard(plan.removed_count, spec_.servers.size())) attempt.result.hazards = {*hazard};
+  const OverrideMoves moves = plan_override_moves(spec_, plan, spec_.rules, spec_.modes);
+  if (!moves.blocks.added.empty()) {
+    Spec moved{.lists = spec_.lists, .rules = spec_.rules};
+    moves.apply_to(moved);
+    validate_blocks(moved);
+  }
+  append_texts(moves.hazards, attempt.result.hazards);
   attempt.require_confirmation();
   uint64_t dependency_hash = 0;
   for (const auto& [address, servers] : plan.servers_by_address)
@@ -393,6 +449,10 @@ void RuleEditor::apply_operation(const ServerEdit& edit, Attempt& attempt) {
     attempt.result.notes.push_back(
         fmt::format("Addresses that are now shared, because the names and ports differ: {}", newly_shared_count));
   }
+  ItemCounter transferred;
+  for (const Server& server : plan.transferred_servers) transferred.add_item(server);
+  transferred.append_note("Servers that move to a new address", attempt.result.notes);
+  append_texts(moves.notes, attempt.result.notes);
   attempt.record.kind = ChangeKind::kServers;
   attempt.record.summary = summarize_plan(plan, needs_session_check(attempt.request.operation, spec_));
   if (is_large_share(plan.replaced_servers.size(), spec_.servers.size())) log_.bulk_version = attempt.record.version;
@@ -400,6 +460,8 @@ void RuleEditor::apply_operation(const ServerEdit& edit, Attempt& attempt) {
     record_replaced_server(server, plan.servers_by_address.at(server.address), log_);
   }
   record_planned_renames(spec_, plan, log_);
+  record_moves(moves, log_);
+  moves.apply_to(spec_);
   apply_server_plan(spec_, std::move(plan));
 }
 
@@ -440,10 +502,7 @@ void RuleEditor::put_timed_blocks(std::span<const Rule> blocks) {
         throw Error("the rule {} is permanent or has other conditions; remove it first", block.name);
       }
     }
-    if (spec_.rules.size() > kRuleCountMax)
-      throw Error("the rule set has {} rules, and the limit is {}; put many sources into a list", old_count,
-                  kRuleCountMax);
-    if (spec_.rules.size() > old_count) compile_matcher(spec_, /*is_for_blocks=*/true);
+    if (spec_.rules.size() > old_count) validate_blocks(spec_);
   } catch (const Error&) {
     spec_.rules.resize(old_count);
     throw;
@@ -456,47 +515,13 @@ void RuleEditor::put_timed_blocks(std::span<const Rule> blocks) {
   }
 }
 
-RuleEditor::ServersByAddress RuleEditor::list_blocked_servers() const {
-  ServersByAddress servers_by_address;
-  for (const Rule& rule : spec_.rules) {
-    if (!is_timed_block(rule) || rule.match.destination.prefixes.empty()) continue;
-    const Address& address = rule.match.destination.prefixes[0].address;
-    const std::span<const Server> servers = find_servers(spec_, address);
-    servers_by_address.try_emplace(address, servers.begin(), servers.end());
+void RuleEditor::validate_blocks(const Spec& spec) const {
+  validate_rule_counts(spec.rules);
+  if (has_previous_release_ && spec.rules.size() > kRuleCountMax) {
+    throw Error("a node of commit 6a3d1eb reads at most {} rules, timed blocks included; finish the upgrade first",
+                kRuleCountMax);
   }
-  return servers_by_address;
-}
-
-void RuleEditor::retarget_timed_blocks(const ServersByAddress& previous_servers, std::vector<std::string>& notes) {
-  std::map<std::string, Rule> old_blocks;
-  std::map<std::string, Rule> new_blocks;
-  for (const Rule& rule : spec_.rules) {
-    if (rule.match.destination.prefixes.empty()) continue;
-    const auto previous = previous_servers.find(rule.match.destination.prefixes[0].address);
-    if (previous == previous_servers.end()) continue;
-    const std::span<const Server> servers = find_servers(spec_, previous->first);
-    if (std::ranges::equal(servers, previous->second)) continue;
-    for (const Rule& block : retarget_block(rule, previous->second, servers)) {
-      old_blocks.try_emplace(rule.name, rule);
-      Rule& added = new_blocks.try_emplace(block.name, block).first->second;
-      added.expiry_time = std::max(added.expiry_time, block.expiry_time);
-    }
-  }
-  if (old_blocks == new_blocks) return;
-  std::vector<Rule> previous_rules = spec_.rules;
-  std::erase_if(spec_.rules, [&](const Rule& rule) {
-    return old_blocks.contains(rule.name) || (is_timed_block(rule) && new_blocks.contains(rule.name));
-  });
-  try {
-    std::vector<Rule> blocks;
-    blocks.reserve(new_blocks.size());
-    for (const auto& [name, block] : new_blocks) blocks.push_back(block);
-    put_timed_blocks(blocks);
-    for (const auto& [name, block] : old_blocks) record_replaced_item(block, !new_blocks.contains(name), log_);
-  } catch (const Error& error) {
-    spec_.rules = std::move(previous_rules);
-    notes.push_back(fmt::format("The timed blocks of the changed servers keep their ports: {}", error.what()));
-  }
+  std::ignore = BlockMatcher(spec);
 }
 
 void RuleEditor::apply_operation(const Unblock& unblock, Attempt& attempt) {

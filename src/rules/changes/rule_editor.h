@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -24,6 +23,8 @@ class RuleEditor {
   ChangeResult apply_request(const ChangeRequest& request, int64_t now);
   /// Renumbers the content, so that it supersedes a set that another primary numbered up to `version` - 1.
   void raise_version(uint64_t version) { spec_.version = std::max(spec_.version, version); }
+  /// A node of commit 6a3d1eb reads at most kRuleCountMax rules, timed blocks included.
+  void set_has_previous_release(bool has_previous_release) { has_previous_release_ = has_previous_release; }
   /// Records that the set is a cluster's initial file, stored without a log. Above version 1, it may be a backup.
   void record_initial_file() {
     spec_.replaced_items = {.is_incomplete = spec_.version > 1};
@@ -35,8 +36,6 @@ class RuleEditor {
   const ChangeLog& get_log() const { return log_; }
 
  private:
-  using ServersByAddress = std::map<Address, std::vector<Server>>;
-
   /// One request while it is applied. An operation that changes the set fills in the record's kind and summary.
   struct Attempt {
     const ChangeRequest& request;
@@ -60,15 +59,14 @@ class RuleEditor {
 
   /// Adds `blocks`, or sets the new end of those that exist. Throws before it changes anything.
   void put_timed_blocks(std::span<const Rule> blocks);
-  /// Returns the servers at each address that is the destination of a timed block.
-  ServersByAddress list_blocked_servers() const;
-  /// Adapts the blocks for a named server to changes of its name, ports and neighbours since `previous_servers`.
-  void retarget_timed_blocks(const ServersByAddress& previous_servers, std::vector<std::string>& notes);
+  /// Throws an Error if the cluster could not run the block rules of `spec`.
+  void validate_blocks(const Spec& spec) const;
   /// Removes the rules for which `is_removed` holds, and returns a summary of their names.
   std::optional<std::string> remove_rules(const std::function<bool(const Rule&)>& is_removed);
 
   Spec spec_;
   ChangeLog log_;
+  bool has_previous_release_ = false;
 };
 
 /// Returns whether `operation` removes an address at which `spec` lists several servers.

@@ -29,7 +29,10 @@ std::vector<std::span<const Server>> resolve_identifiers(const Spec& spec, std::
     if (entry == indexes_by_name.end()) continue;
     for (const size_t index : entry->second) {
       if (!results[index].empty())
-        throw Error("several servers are named {}; give an address instead", quote_value(server.name));
+        throw Error(
+            "the servers at {} and {} are both named {}; rename one, or give an address, which stands for all servers "
+            "at it",
+            to_string(results[index][0].address), to_string(server.address), quote_value(server.name));
       results[index] = {&server, 1};
     }
   }
@@ -42,6 +45,7 @@ class Planner {
 
   ServerEditPlan make_plan() {
     remove_servers();
+    if (edit_.replaces_existing || edit_.removes_all_others) remove_transferred_servers();
     for (size_t index = 0; index < edit_.added_servers.size(); ++index) {
       add_server(complete_server(edit_.added_servers[index], edit_.get_omitted_settings(index)));
     }
@@ -68,17 +72,54 @@ class Planner {
       for (const Server& server : resolved[index]) {
         std::erase(get_planned_servers(server.address), server);
         removed_servers_.insert(&server);
+        plan_.removed_keys.emplace(server.address, server.name);
       }
     }
     if (!edit_.removes_all_others) return;
     for (const Server& server : spec_.servers) plan_.servers_by_address[server.address].clear();
   }
 
+  void remove_transferred_servers() {
+    struct Occurrences {
+      size_t added_count = 0;
+      bool has_new_address = false;
+      std::vector<const Server*> listed;
+    };
+    absl::flat_hash_map<TransferKey, Occurrences> occurrences_by_key;
+    bool may_transfer = false;
+    for (const Server& server : edit_.added_servers) {
+      if (server.name.empty()) continue;
+      Occurrences& occurrences = occurrences_by_key[get_transfer_key(server)];
+      ++occurrences.added_count;
+      occurrences.has_new_address =
+          std::ranges::count(find_servers(spec_, server.address), server.name, &Server::name) == 0;
+      may_transfer |= occurrences.has_new_address;
+    }
+    if (!may_transfer) return;
+    for (const Server& server : spec_.servers) {
+      const auto entry = occurrences_by_key.find(get_transfer_key(server));
+      if (entry != occurrences_by_key.end() && !removed_servers_.contains(&server))
+        entry->second.listed.push_back(&server);
+    }
+    for (const Server& added : edit_.added_servers) {
+      if (added.name.empty()) continue;
+      const auto& [added_count, has_new_address, listed] = occurrences_by_key.at(get_transfer_key(added));
+      if (added_count != 1 || !has_new_address || listed.size() != 1) continue;
+      std::erase(get_planned_servers(listed[0]->address), *listed[0]);
+      removed_servers_.insert(listed[0]);
+      transfer_sources_[get_transfer_key(*listed[0])] = listed[0];
+      plan_.transferred_servers.push_back(*listed[0]);
+    }
+  }
+
   /// Takes the omitted settings from the listed server that `server` replaces, if there is one.
   Server complete_server(Server server, OmittedSettings omitted) const {
     if (!edit_.replaces_existing && !edit_.removes_all_others) return server;
-    const std::span<const Server> listed = find_servers(spec_, server.address);
+    const auto source = transfer_sources_.find(get_transfer_key(server));
+    const std::span<const Server> listed =
+        source == transfer_sources_.end() ? find_servers(spec_, server.address) : std::span(source->second, 1);
     const auto is_replaced = [&](const Server& other) {
+      if (source != transfer_sources_.end()) return true;
       return !removed_servers_.contains(&other) && (omitted.is_name_omitted || other.name == server.name ||
                                                     (listed.size() == 1 && is_conflicting(other, server)));
     };
@@ -164,7 +205,8 @@ class Planner {
   const ServerEdit& edit_;
   ItemValidator validator_;
   absl::flat_hash_set<std::pair<Address, std::string>> added_keys_;
-  absl::flat_hash_set<const Server*> removed_servers_;  ///< Those that ServerEdit::removed_servers names.
+  absl::flat_hash_set<const Server*> removed_servers_;  ///< Named by ServerEdit::removed_servers, or transferred.
+  absl::flat_hash_map<TransferKey, const Server*> transfer_sources_;
   ServerEditPlan plan_;
 };
 

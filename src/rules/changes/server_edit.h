@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -15,7 +16,8 @@ struct OmittedSettings {
   bool are_limits_omitted = false;
 };
 
-/// A change to the listed servers. Removals apply first.
+/// A change to the listed servers. Removals apply first. With `replaces_existing`, a server whose TransferKey is unique
+/// among the listed and among the added ones is transferred to its new address.
 struct ServerEdit {
   std::vector<Server> added_servers;
   std::vector<std::string> removed_servers;  ///< Addresses or unique names.
@@ -28,10 +30,16 @@ struct ServerEdit {
   }
 };
 
+/// A name and whether its address is IPv4, because a dual-stack server is listed once for each.
+using TransferKey = std::pair<std::string_view, bool>;
+inline TransferKey get_transfer_key(const Server& server) { return {server.name, server.address.is_ipv4()}; }
+
 /// A validated edit. Applying it cannot fail, and takes time only for the addresses that it touches.
 struct ServerEditPlan {
   std::map<Address, std::vector<Server>> servers_by_address;  ///< The new content of each address that changes.
   std::vector<Server> replaced_servers;                       ///< The former state of those removed or changed.
+  std::set<std::pair<Address, std::string>> removed_keys;     ///< Of ServerEdit::removed_servers.
+  std::vector<Server> transferred_servers;                    ///< In their former state.
   size_t added_count = 0;
   size_t changed_count = 0;
   size_t removed_count = 0;

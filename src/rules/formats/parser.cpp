@@ -225,10 +225,9 @@ std::optional<RateLimit> read_rate_limit(const TomlTable& table) {
 
 std::vector<Rule> read_rules(const std::vector<TomlTable>& tables, const ItemValidator& validator) {
   std::vector<Rule> rules;
+  std::array<size_t, 2> counts{};
   DuplicateDetector<std::string> duplicates;
   for (const TomlTable& table : tables) {
-    if (rules.size() == kRuleCountMax)
-      table.fail(fmt::format("more than {} rules; merge some with lists", kRuleCountMax));
     const auto name = table.find("name");
     Rule rule{name ? name->parse_with(parse_name) : fmt::format("rule-{}", rules.size() + 1)};
     name ? duplicates.add_key(rule.name, *name) : duplicates.add_key(rule.name, table);
@@ -236,6 +235,9 @@ std::vector<Rule> read_rules(const std::vector<TomlTable>& tables, const ItemVal
     rule.rate_limit = read_rate_limit(table);
     rule.match = read_match(table, validator);
     if (const auto value = table.find("until")) rule.expiry_time = value->parse_with(parse_utc_time);
+    const bool is_timed = is_timed_block(rule);
+    if (const size_t count_max = is_timed ? kTimedBlockCountMax : kRuleCountMax; ++counts[is_timed ? 1 : 0] > count_max)
+      table.fail(fmt::format("more than {} {}; merge some with lists", count_max, is_timed ? "timed blocks" : "rules"));
     rules.push_back(std::move(rule));
   }
   return rules;

@@ -15,7 +15,7 @@
 namespace seawall::rules {
 namespace {
 
-static_assert(kRuleCountMax <= size_t{64} * 64, "the summary of a row is one word");
+static_assert(kRuleCountMax <= Matcher::kCapacity);
 
 constexpr size_t kDimensionBytesMax = size_t{256} << 20;
 
@@ -292,7 +292,8 @@ Matcher Matcher::copy_for_spec(const Spec& spec) const {
   return copy;
 }
 
-Matcher::Matcher(const Spec& spec, std::vector<uint32_t> rule_indexes) : rule_indexes_(std::move(rule_indexes)) {
+Matcher::Matcher(const Spec& spec, std::vector<uint32_t> rule_indexes)
+    : rule_indexes_(std::move(rule_indexes)), ascending_indexes_(rule_indexes_) {
   if (is_empty()) return;
   const std::vector<size_t> offsets = rank_payload_offsets(spec, rule_indexes_);
   std::copy_n(offsets.begin(), std::min(offsets.size(), kPayloadDimensionCount), payload_offsets_.begin());
@@ -304,6 +305,7 @@ Matcher::Matcher(const Spec& spec, std::vector<uint32_t> rule_indexes) : rule_in
   for (const uint32_t index : rule_indexes_) {
     const Match& match = spec.rules[index].match;
     matches.push_back(&match);
+    ranks_.push_back(std::ranges::lower_bound(ascending_indexes_, index) - ascending_indexes_.begin());
     payload_matches_.push_back(match.payload.empty() ? nullptr : &match);
   }
   row_size_ = get_row_size(matches);

@@ -27,6 +27,8 @@ struct Screening {
 /// summary that has one bit per non-zero word, and similar rules share words, so that most words are never read.
 class Matcher {
  public:
+  static constexpr size_t kCapacity = size_t{64} * 64;  ///< The summary of a row is one word.
+
   Matcher() = default;
   /// Compiles the rules of `spec` that have the given ascending indexes. `spec` must outlive the matcher.
   Matcher(const Spec& spec, std::vector<uint32_t> rule_indexes);
@@ -66,17 +68,17 @@ class Matcher {
       return visit_bits(intersect_rows({rows.data(), row_count}, 1 + word_index), [&](size_t bit_index) {
         const size_t position = word_index * 64 + bit_index;
         if (!meets_payload(position, packet)) return false;
-        const uint32_t rule_index = rule_indexes_[position];
-        const uint64_t summary_bit = uint64_t{1} << rule_index / 64;
-        if ((match_summary & summary_bit) == 0) match_words[rule_index / 64] = 0;
+        const uint32_t rank = ranks_[position];
+        const uint64_t summary_bit = uint64_t{1} << rank / 64;
+        if ((match_summary & summary_bit) == 0) match_words[rank / 64] = 0;
         match_summary |= summary_bit;
-        match_words[rule_index / 64] |= uint64_t{1} << rule_index % 64;
+        match_words[rank / 64] |= uint64_t{1} << rank % 64;
         return false;
       });
     });
     return visit_bits(match_summary, [&](size_t word_index) {
       return visit_bits(match_words[word_index],
-                        [&](size_t bit_index) { return visit(static_cast<uint32_t>(word_index * 64 + bit_index)); });
+                        [&](size_t bit_index) { return visit(ascending_indexes_[word_index * 64 + bit_index]); });
     });
   }
 
@@ -200,6 +202,8 @@ class Matcher {
 
   std::vector<uint32_t> rule_indexes_;         ///< By bit position.
   std::vector<const Match*> payload_matches_;  ///< By bit position; null for a rule without a payload condition.
+  std::vector<uint32_t> ascending_indexes_;
+  std::vector<uint16_t> ranks_;  ///< By bit position, the rule's index in `ascending_indexes_`.
   size_t row_size_ = 0;
   /// The offsets that best tell the payload conditions apart; SIZE_MAX if unused.
   std::array<size_t, kPayloadDimensionCount> payload_offsets_{SIZE_MAX, SIZE_MAX};

@@ -4,7 +4,6 @@
 #include <utility>
 #include <vector>
 
-#include "rules/lookup/compile_matcher.h"
 #include "rules/lookup/stable_indexes.h"
 
 namespace seawall::rules {
@@ -13,14 +12,21 @@ namespace {
 std::vector<uint32_t> assign_budget_indexes(const Spec& spec, const RuleSet* previous) {
   std::map<std::string_view, uint32_t> indexes_by_name;
   for (uint32_t index = 0; previous != nullptr && index < previous->get_rules().size(); ++index) {
-    indexes_by_name[previous->get_rules()[index].name] = previous->get_budget_index(index);
+    const Rule& rule = previous->get_rules()[index];
+    if (!is_timed_block(rule)) indexes_by_name[rule.name] = previous->get_budget_index(index);
   }
-  std::vector<std::optional<uint32_t>> previous_indexes(spec.rules.size());
-  for (size_t index = 0; index < spec.rules.size(); ++index) {
-    if (const auto earlier = indexes_by_name.extract(spec.rules[index].name))
-      previous_indexes[index] = earlier.mapped();
+  std::vector<std::optional<uint32_t>> previous_indexes;
+  for (const Rule& rule : spec.rules) {
+    if (is_timed_block(rule)) continue;
+    const auto earlier = indexes_by_name.extract(rule.name);
+    previous_indexes.push_back(earlier ? std::optional(earlier.mapped()) : std::nullopt);
   }
-  return assign_stable_indexes(previous_indexes, 0, kRuleCountMax);
+  const std::vector<uint32_t> assigned = assign_stable_indexes(previous_indexes, 0, kRuleCountMax);
+  std::vector<uint32_t> indexes;
+  indexes.reserve(spec.rules.size());
+  auto next = assigned.begin();
+  for (const Rule& rule : spec.rules) indexes.push_back(is_timed_block(rule) ? 0 : *next++);
+  return indexes;
 }
 
 bool are_enforced(const auto& entries) {
@@ -38,8 +44,8 @@ RuleSet::RuleSet(Spec spec, const RuleSet* previous)
     block_rules_ = previous->block_rules_.copy_for_spec(spec_);
     other_rules_ = previous->other_rules_.copy_for_spec(spec_);
   } else {
-    block_rules_ = compile_matcher(spec_, /*is_for_blocks=*/true);
-    other_rules_ = compile_matcher(spec_, /*is_for_blocks=*/false);
+    block_rules_ = BlockMatcher(spec_);
+    other_rules_ = compile_other_rules(spec_);
   }
 }
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <span>
 
-#include "rules/lookup/matcher.h"
+#include "rules/lookup/block_matcher.h"
 #include "rules/lookup/server_map.h"
 #include "rules/model/spec.h"
 
@@ -55,9 +55,10 @@ class RuleSet {
     return server.policy == nullptr ? ServiceRef{} : server.find_service(key.transport, key.server_port);
   }
 
-  /// All rules, in file order. There are at most kRuleCountMax.
+  /// All rules, in file order.
   std::span<const Rule> get_rules() const { return spec_.rules; }
-  /// Selects the state of a rule's rate limit, below kRuleCountMax. It follows the rule's name from `previous`.
+  /// Selects the state of a rule's rate limit, if it has one, below kRuleCountMax. It follows the rule's name from
+  /// `previous`.
   uint32_t get_budget_index(uint32_t rule_index) const { return budget_indexes_[rule_index]; }
 
   bool has_block_rules() const { return !block_rules_.is_empty(); }
@@ -106,7 +107,7 @@ class RuleSet {
   ServerMap servers_;
   std::vector<uint32_t> budget_indexes_;
   bool is_enforced_everywhere_;
-  Matcher block_rules_;
+  BlockMatcher block_rules_;
   Matcher other_rules_;
 };
 

@@ -105,4 +105,6 @@ struct Rule {
   bool operator==(const Rule&) const = default;
 };
 
+inline bool is_timed_block(const Rule& rule) { return rule.action == Action::kBlock && rule.expiry_time; }
+
 }  // namespace seawall::rules

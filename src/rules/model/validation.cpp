@@ -142,7 +142,7 @@ void validate_servers(const Spec& spec, const ItemValidator& validator) {
 }
 
 void validate_rules(const Spec& spec, const ItemValidator& validator) {
-  require_count(spec.rules.size(), kRuleCountMax, "rules");
+  validate_rule_counts(spec.rules);
   size_t prefix_count = 0;
   for (const auto& [name, prefixes] : spec.lists) {
     require_ascending(prefixes, "prefixes of a list");
@@ -158,6 +158,14 @@ void validate_rules(const Spec& spec, const ItemValidator& validator) {
 }
 
 }  // namespace
+
+void validate_rule_counts(std::span<const Rule> rules) {
+  const size_t block_count = std::ranges::count_if(rules, is_timed_block);
+  if (block_count > kTimedBlockCountMax)
+    throw Error("more than {} timed blocks; put many sources into a list", kTimedBlockCountMax);
+  if (rules.size() - block_count > kRuleCountMax)
+    throw Error("more than {} rules; merge some with lists", kRuleCountMax);
+}
 
 void validate_server_totals(size_t server_count, size_t service_total) {
   require_count(server_count, kServerCountMax, "servers");

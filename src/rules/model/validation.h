@@ -30,5 +30,7 @@ class ItemValidator {
   const Spec& spec_;
   PrefixMap protected_addresses_;
 };
+/// Throws an Error above kRuleCountMax or kTimedBlockCountMax.
+void validate_rule_counts(std::span<const Rule> rules);
 
 }  // namespace seawall::rules

@@ -11,54 +11,17 @@
 #include "rules/formats/parser.h"
 #include "rules/formats/syntax.h"
 #include "rules/model/validation.h"
+#include "tests/unit/rules/rule_editor_fixture.h"
 
 namespace seawall::rules {
 namespace {
 
+using namespace editor_testing;
 using enum ChangeStatus;
 using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-Spec make_spec(uint64_t version, const std::string& tables = "") {
-  return parse_rules(
-      fmt::format("version = {}\n[[protected]]\nprefix = '192.0.2.0/24'\nservices = 'udp/*'\n{}", version, tables),
-      "test");
-}
-
-Server make_server(uint32_t host, const std::string& service, const std::string& name = "") {
-  return {Address::from_ipv4(0xc000'0200 + host), name, Policy{.services = {parse_service(service)}}};
-}
-
-class RuleEditorTest : public testing::Test {
- protected:
-  /// Each request meets a new editor, as after a change of the primary.
-  ChangeResult apply_operation(Operation operation, bool is_confirmed = false) {
-    return apply_request({++last_request_id, get_spec().version, "author", {}, is_confirmed, std::move(operation)});
-  }
-  ChangeResult apply_request(const ChangeRequest& request) {
-    editor = RuleEditor(decode(encode(get_spec())), encode_change_log(editor.get_log(), get_spec()));
-    return decode_result(encode_result(editor.apply_request(decode_request(encode_request(request)), now)));
-  }
-  ChangeResult put_server(const Server& server) {
-    return apply_operation(ServerEdit{.added_servers = {server}, .replaces_existing = true});
-  }
-  ChangeResult push_spec(const Spec& spec, ServerChoice choice = ServerChoice::kMerge) {
-    return apply_operation(Push{encode(spec), choice});
-  }
-  /// Returns a rollback to the current version.
-  Push make_rollback() const {
-    return {.encoded_spec = encode(get_spec()),
-            .is_rollback = true,
-            .encoded_log = encode_change_log(editor.get_log(), get_spec())};
-  }
-  const Spec& get_spec() const { return editor.get_spec(); }
-
-  RuleEditor editor{make_spec(1), {}};
-  uint64_t last_request_id = 0;
-  int64_t now = 1'800'000'000;
-};
 
 TEST_F(RuleEditorTest, OnlyAChangeOfItsDependenciesOutdatesASessionCheck) {
   const auto make_edit = [](uint32_t host, const std::string& service) {
@@ -156,8 +119,21 @@ TEST_F(RuleEditorTest, RandomServerEditsAreAtomicAndKeepTheSetValid) {
       RC_ASSERT(result.version == before.version + 1);
       for (const Server& server : edit.added_servers) RC_ASSERT(std::ranges::count(get_spec().servers, server) == 1);
       for (const Server& server : before.servers) {
-        const bool is_affected = edit.removes_all_others ||
-                                 std::ranges::count(edit.removed_servers, to_string(server.address)) != 0 ||
+        const auto is_removed = [&](const Server& other) {
+          return std::ranges::count(edit.removed_servers, to_string(other.address)) != 0;
+        };
+        const auto has_same_name = [&](const Server& other) { return other.name == server.name; };
+        const auto stays_with_same_name = [&](const Server& other) {
+          return has_same_name(other) && !is_removed(other);
+        };
+        const auto is_at_new_address = [&](const Server& added) {
+          return has_same_name(added) && std::ranges::none_of(find_servers(before, added.address), has_same_name);
+        };
+        const bool is_transferred = edit.replaces_existing && !server.name.empty() &&
+                                    std::ranges::count_if(before.servers, stays_with_same_name) == 1 &&
+                                    std::ranges::count_if(edit.added_servers, has_same_name) == 1 &&
+                                    std::ranges::any_of(edit.added_servers, is_at_new_address);
+        const bool is_affected = edit.removes_all_others || is_transferred || is_removed(server) ||
                                  std::ranges::any_of(edit.added_servers, std::bind_front(is_conflicting, server));
         const bool is_listed = std::ranges::count(get_spec().servers, server) == 1;
         RC_ASSERT(is_listed == (!is_affected || std::ranges::count(edit.added_servers, server) != 0));
@@ -496,15 +472,6 @@ TEST_F(RuleEditorTest, OneServerOfAFileReplacesNoSharedAddressUnconfirmed) {
   file.servers = {make_server(1, "tcp/22")};
   EXPECT_THAT(push_spec(file).error, HasSubstr("does not fit"));
   EXPECT_THAT(push_spec(file, ServerChoice::kReplace).error, HasSubstr("remove 19 of the 20"));
-}
-
-TEST_F(RuleEditorTest, BlockFollowsAServerThatIsAddedAgain) {
-  put_server(make_server(1, "udp/1", "a"));
-  put_server(make_server(1, "udp/2", "b"));
-  apply_operation(Block{parse_prefix("203.0.113.1"), "a", 60});
-  apply_operation(ServerEdit{.removed_servers = {"a"}});
-  put_server(make_server(1, "udp/3", "a"));
-  EXPECT_THAT(get_spec().rules.at(0).match.destination_ports, ElementsAre(Range{3, 3}));
 }
 
 TEST_F(RuleEditorTest, BlockByAddressSetsANewEndForTheBlockByName) {

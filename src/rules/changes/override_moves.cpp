@@ -1,0 +1,199 @@
+#include "rules/changes/override_moves.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "rules/changes/item_counter.h"
+#include "rules/changes/overrides.h"
+
+namespace seawall::rules {
+namespace {
+
+bool has_name(std::span<const Server> servers, const std::string& name) {
+  return std::ranges::count(servers, name, &Server::name) != 0;
+}
+
+/// Finds what becomes of each server in a change.
+class Succession {
+ public:
+  Succession(const Spec& previous, const ServerEditPlan& plan) : previous_(previous), plan_(plan) {
+    for (const auto& [address, servers] : plan.servers_by_address) {
+      const std::span<const Server> listed = find_servers(previous, address);
+      for (const Server& server : servers) {
+        if (!has_name(listed, server.name)) differences_[get_transfer_key(server)].arrivals.push_back(&server);
+      }
+      for (const Server& server : listed) {
+        if (!has_name(servers, server.name)) ++differences_[get_transfer_key(server)].departure_count;
+      }
+    }
+  }
+
+  std::span<const Server> list_previous_servers(const Address& address) const {
+    return find_servers(previous_, address);
+  }
+  std::span<const Server> list_servers(const Address& address) const { return plan_.servers_by_address.at(address); }
+
+  /// Returns the server that has the name of `server` at its address or at a new one, or else that renames it, or null.
+  const Server* find_next_state(const Server& server) const {
+    const Server* successor =
+        find_successor(server, list_previous_servers(server.address), list_servers(server.address));
+    if (successor != nullptr && successor->name == server.name) return successor;
+    if (const Server* transferred = find_transfer(server)) return transferred;
+    const bool is_renamed = successor != nullptr && find_transfer(*successor) == nullptr &&
+                            !plan_.removed_keys.contains({server.address, server.name});
+    return is_renamed ? successor : nullptr;
+  }
+
+  /// Returns the servers at `address` that were there before, under any name.
+  size_t count_staying_servers(const Address& address) const {
+    return std::ranges::count_if(list_previous_servers(address), [&](const Server& server) {
+      const Server* next = find_next_state(server);
+      return next != nullptr && next->address == address;
+    });
+  }
+
+ private:
+  struct Difference {
+    std::vector<const Server*> arrivals;
+    size_t departure_count = 0;
+  };
+
+  const Server* find_transfer(const Server& server) const {
+    const Difference& difference = differences_.at(get_transfer_key(server));
+    const bool is_unique = !server.name.empty() && difference.arrivals.size() == 1 && difference.departure_count == 1;
+    return is_unique ? difference.arrivals[0] : nullptr;
+  }
+
+  const Spec& previous_;
+  const ServerEditPlan& plan_;
+  absl::flat_hash_map<TransferKey, Difference> differences_;
+};
+
+/// Returns the rules that continue `block`: none if it ends, and no value if it stays as it is.
+std::optional<std::vector<Rule>> move_block(const Rule& block, const Succession& succession) {
+  const Prefix& source = block.match.source.prefixes[0];
+  const Address& address = block.match.destination.prefixes[0].address;
+  const std::span<const Server> previous = succession.list_previous_servers(address);
+  auto owner = std::ranges::find_if(previous, [&](const Server& server) {
+    return !server.name.empty() && has_block_name(block, source, make_server_target(server, /*is_shared=*/true));
+  });
+  if (owner == previous.end()) {
+    const bool is_for_address = has_block_name(block, source, OverrideTarget{address, to_string(address)});
+    if (!is_for_address || previous.empty() || succession.count_staying_servers(address) > 0) return std::nullopt;
+    if (previous.size() > 1) return std::vector<Rule>();
+    owner = previous.begin();
+  }
+  const Server* next = succession.find_next_state(*owner);
+  if (next == nullptr) return std::vector<Rule>();
+  const bool is_shared = succession.list_servers(next->address).size() > 1;
+  std::vector<Rule> rules = make_block_rules(source, make_server_target(*next, is_shared));
+  for (Rule& rule : rules) rule.expiry_time = block.expiry_time;
+  return rules;
+}
+
+void plan_block_moves(std::span<const Rule* const> blocks, const Succession& succession, OverrideMoves& moves) {
+  std::map<std::string, Rule> added_by_name;
+  std::vector<const Rule*> moved_blocks;
+  ItemCounter ended;
+  for (const Rule* block : blocks) {
+    const std::optional<std::vector<Rule>> rules = move_block(*block, succession);
+    if (!rules) continue;
+    if (rules->empty()) {
+      moves.blocks.ended.push_back(*block);
+      ended.add_item(*block);
+      continue;
+    }
+    moved_blocks.push_back(block);
+    for (const Rule& rule : *rules) {
+      Rule& added = added_by_name.try_emplace(rule.name, rule).first->second;
+      added.expiry_time = std::max(added.expiry_time, rule.expiry_time);
+    }
+  }
+  for (const Rule* block : moved_blocks) {
+    const auto added = added_by_name.find(block->name);
+    if (added != added_by_name.end() && added->second == *block) {
+      added_by_name.erase(added);
+    } else {
+      moves.blocks.outdated.push_back(*block);
+    }
+  }
+  for (auto& [name, rule] : added_by_name) moves.blocks.added.push_back(std::move(rule));
+  ended.append_note("Timed blocks that end with their server", moves.notes);
+}
+
+void plan_mode_moves(std::span<const ServerMode* const> modes, const Succession& succession, OverrideMoves& moves) {
+  ItemCounter ended;
+  ItemCounter inherited;
+  ItemCounter lost;
+  for (const ServerMode* mode : modes) {
+    const std::span<const Server> previous = succession.list_previous_servers(mode->address);
+    if (previous.empty() || succession.count_staying_servers(mode->address) > 0) {
+      if (previous.size() > 1) continue;  // It can only have been set for the whole address.
+      for (const Server& server : succession.list_servers(mode->address)) {
+        if (!has_name(previous, server.name)) inherited.add_item(server);
+      }
+      continue;
+    }
+    const Server* next = previous.size() == 1 ? succession.find_next_state(previous[0]) : nullptr;
+    if (next != nullptr && succession.list_servers(next->address).size() == 1) {
+      moves.modes.outdated.push_back(*mode);
+      moves.modes.added.push_back({next->address, mode->mode, {.is_edit = true}});
+      continue;
+    }
+    if (next != nullptr) lost.add_item(*next);
+    moves.modes.ended.push_back(*mode);
+    ended.add_item(*mode);
+  }
+  ended.append_note("Modes that end with their server", moves.notes);
+  inherited.append_note(
+      "give servers a mode that their address had before them (`seawall rules mode ADDRESS default` ends it)",
+      moves.hazards);
+  lost.append_note("end the mode of servers that move to a shared address", moves.hazards);
+}
+
+/// An added item also replaces another one of its key.
+template <typename Item, typename Key>
+void apply_moves(const ItemMoves<Item>& moves, Key Item::* key, std::vector<Item>& items) {
+  absl::flat_hash_set<Key> removed_keys;
+  for (const std::vector<Item>* list : {&moves.ended, &moves.outdated, &moves.added}) {
+    for (const Item& item : *list) removed_keys.insert(item.*key);
+  }
+  if (removed_keys.empty()) return;
+  std::erase_if(items, [&](const Item& item) { return removed_keys.contains(item.*key); });
+  items.insert(items.end(), moves.added.begin(), moves.added.end());
+}
+
+}  // namespace
+
+void OverrideMoves::apply_to(Spec& spec) const {
+  apply_moves(blocks, &Rule::name, spec.rules);
+  apply_moves(modes, &ServerMode::address, spec.modes);
+  if (!modes.added.empty()) std::ranges::sort(spec.modes, {}, &ServerMode::address);
+}
+
+OverrideMoves plan_override_moves(const Spec& previous, const ServerEditPlan& plan, std::span<const Rule> rules,
+                                  std::span<const ServerMode> modes) {
+  std::vector<const Rule*> affected_blocks;
+  for (const Rule& rule : rules) {
+    const std::vector<Prefix>& destinations = rule.match.destination.prefixes;
+    if (is_timed_block(rule) && rule.match.source.prefixes.size() == 1 && destinations.size() == 1 &&
+        plan.servers_by_address.contains(destinations[0].address)) {
+      affected_blocks.push_back(&rule);
+    }
+  }
+  std::vector<const ServerMode*> affected_modes;
+  for (const ServerMode& mode : modes) {
+    if (plan.servers_by_address.contains(mode.address)) affected_modes.push_back(&mode);
+  }
+  OverrideMoves moves;
+  if (affected_blocks.empty() && affected_modes.empty()) return moves;
+  const Succession succession(previous, plan);
+  plan_block_moves(affected_blocks, succession, moves);
+  plan_mode_moves(affected_modes, succession, moves);
+  return moves;
+}
+
+}  // namespace seawall::rules

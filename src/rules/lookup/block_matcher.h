@@ -1,0 +1,51 @@
+#pragma once
+
+#include <algorithm>
+
+#include "rules/lookup/matcher.h"
+
+namespace seawall::rules {
+
+/// Matches the block rules of a spec, which may be more than one Matcher holds.
+class BlockMatcher {
+ public:
+  BlockMatcher() = default;
+  /// `spec` must outlive the matcher. Throws an Error if its rules overlap in too many ways.
+  explicit BlockMatcher(const Spec& spec);
+  /// See Matcher::copy_for_spec.
+  BlockMatcher copy_for_spec(const Spec& spec) const;
+
+  bool is_empty() const { return first_part_.is_empty(); }
+
+  /// See Matcher::screen_packets.
+  void screen_packets(std::span<const Packet* const> packets, Screening* screenings) const {
+    first_part_.screen_packets(packets, screenings);
+    if (!later_parts_.empty()) add_later_screenings(packets, screenings);
+  }
+
+  /// See Matcher::visit_matches.
+  template <typename Visit>
+  bool visit_matches(const Packet& packet, Screening screening, Visit&& visit) const {
+    if (screening.bits == 0) return false;
+    // Beside later parts the first is full, and so reads its rows again instead of the bits of `screening`.
+    return first_part_.visit_matches(packet, screening, visit) ||
+           std::ranges::any_of(later_parts_, [&](const Matcher& part) { return part.visit_matches(packet, visit); });
+  }
+
+ private:
+  void add_later_screenings(std::span<const Packet* const> packets, Screening* screenings) const;
+
+  Matcher first_part_;
+  std::vector<Matcher> later_parts_;
+};
+
+/// Compiles the rules of `spec` that are no block rules. Throws an Error if they overlap in too many ways.
+Matcher compile_other_rules(const Spec& spec);
+
+/// Throws the Error that compiling the rules of `spec` would.
+inline void validate_rule_overlap(const Spec& spec) {
+  std::ignore = BlockMatcher(spec);
+  compile_other_rules(spec);
+}
+
+}  // namespace seawall::rules
