@@ -13,3 +13,5 @@ then delay every later request.
 
 **A wrong guess:** that the budget alone bounds the resident memory. After 60 concurrent dry runs the node stayed at 992 MiB. Each connection's
 thread has its own arena, and a few blocks in glibc's fast bins kept each arena from shrinking. `malloc_trim` would lock the control threads' arenas.
+Without fast bins it stayed at 728 MiB, with a peak of 867 MiB instead of 1,080 (one run each). Returning each body's pages with `madvise` gave 623 MiB,
+which did not justify the code. The rest is free memory that later requests reuse. Running the large steps on a few long-lived threads should remove it.
