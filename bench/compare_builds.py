@@ -71,7 +71,7 @@ def measure_fan_out(build_directory: Path) -> dict[str, float]:
 
 
 def measure_propagation(build_directory: Path) -> dict[str, float]:
-    """Uses replication alone: the loaded cluster's table is 96% full, so all of its joins are under pressure."""
+    """Uses replication alone, without the trackers' part."""
     return {"propagation p99, ms": run_replication_benchmark(build_directory, "3/16/5000/300")["propagation_p99_ms"]}
 
 

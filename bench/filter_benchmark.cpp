@@ -3,6 +3,7 @@
 #include <benchmark/benchmark.h>
 
 #include "attacks/report_builder.h"
+#include "bench/session_count.h"
 #include "bench/site.h"
 #include "filter/sampling/sampler.h"
 #include "io/clock.h"
@@ -14,9 +15,6 @@ using filter::Reason;
 using filter::Sampler;
 using filter::SamplerOptions;
 
-/// SEAWALL_SESSIONS can lower it, so that an instruction count under Callgrind takes seconds.
-const char* const kSessionCountText = secure_getenv("SEAWALL_SESSIONS");
-const uint32_t kSessionCount = kSessionCountText != nullptr ? std::stoul(kSessionCountText) : 25'000'000;
 const uint32_t kBatchCount = std::min(10'000U, kSessionCount / 200);
 constexpr size_t kBatchSize = filter::Filter::kBatchSizeMax;
 constexpr Duration kBatchInterval = kBatchSize * Duration(100);  // The simulated load is 10 million packets per second.

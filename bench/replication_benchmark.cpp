@@ -220,6 +220,7 @@ void run_cluster(benchmark::State& state) {
 }
 
 BENCHMARK(run_cluster)
+    ->Args({3, 2, 20, 10})
     ->Args({3, 2, 25'000, 300})
     ->Args({3, 16, 5000, 300})
     ->Args({3, 16, 15'000, 3000})

@@ -3,12 +3,14 @@
 
 #include <benchmark/benchmark.h>
 
+#include "bench/session_count.h"
 #include "tests/unit/replication/test_cluster.h"
 
 namespace seawall::replication {
 namespace {
 
-constexpr uint64_t kSessionCount = 25'000'000;
+using bench::kSessionCount;
+
 constexpr NodeId kVoterCount = 3;
 constexpr NodeId kFilterCount = 2;
 
@@ -31,10 +33,12 @@ SessionEntry make_entry(uint64_t index) {
 class LoadedCluster : public TestCluster {
  public:
   LoadedCluster() : TestCluster(kVoterCount, kFilterCount) {
-    options.max_sessions = kSessionCount * 6 / 5;
+    options.max_sessions = uint64_t{kSessionCount} * 6 / 5;
     limits.timeouts.fill(30s);
     keeps_images = false;
-    start_all();
+    for (const RosterEntry& node : options.roster.nodes) start_node(node.id);
+    // Snapshots are paced by the table's capacity, so even the empty ones take seconds.
+    SEAWALL_ASSERT(run_until([this] { return are_all_ready(); }, 60s));
   }
 
   /// Each keepalive reaches one filter, and one tracker in each direction. Reports the costs under the prefix `name`.
@@ -91,8 +95,9 @@ void measure_roles(benchmark::State& state) {
   for ([[maybe_unused]] auto iteration : state) {
     LoadedCluster cluster;
     for (const auto& [id, node] : cluster.nodes) node->table.prefault_memory();
-    cluster.measure_load(state, "ramp", 20s, 1250, 0);
-    cluster.measure_load(state, "steady", 10s, 82, 1250);
+    const size_t visits_per_millisecond = kSessionCount / 20'000;  // Of each session once in 20 s.
+    cluster.measure_load(state, "ramp", 20s, visits_per_millisecond, 0);
+    cluster.measure_load(state, "steady", 10s, kSessionCount / 304'000, visits_per_millisecond);
   }
 }
 

@@ -5,13 +5,15 @@
 #include <memory>
 #include <random>
 
+#include "bench/session_count.h"
 #include "session/address_index.h"
 #include "session/table.h"
 
 namespace seawall {
 namespace {
 
-constexpr uint64_t kSessionCount = 25'000'000;
+const uint64_t kSessionCount = bench::kSessionCount;
+const int64_t kLookUpCount = int64_t{bench::kSessionCount} * 8 / 5;
 constexpr size_t kBatchSize = 500;
 
 SessionKey make_key(uint64_t index, int64_t ipv6_percent) {
@@ -113,12 +115,15 @@ BENCHMARK(measure_observe)
     ->ArgNames({"fill", "ipv6", "hit"})
     ->ArgsProduct({{50, 83, 95, 100}, {20}, {10, 90}})
     ->ArgsProduct({{83}, {0, 100}, {10, 90}})
-    ->Iterations(40'000'000);
+    ->Iterations(kLookUpCount);
 BENCHMARK(measure_insert)
     ->ArgNames({"fill", "ipv6", "tracker"})
     ->ArgsProduct({{83}, {20}, {0, 1}})
-    ->Iterations(kSessionCount);
-BENCHMARK(measure_refresh)->ArgNames({"fill", "ipv6"})->ArgsProduct({{83}, {0, 20}})->Iterations(40'000'000);
+    ->Iterations(bench::kSessionCount);
+BENCHMARK(measure_refresh)
+    ->ArgNames({"fill", "ipv6"})
+    ->ArgsProduct({{83}, {0, 20}})
+    ->Iterations(kLookUpCount);
 BENCHMARK(measure_snapshot)->ArgNames({"fill", "ipv6"})->ArgsProduct({{83}, {0, 20}})->Iterations(1);
 
 }  // namespace

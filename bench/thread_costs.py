@@ -69,7 +69,8 @@ def compute_costs(samples: list[Sample]) -> dict[str, tuple[float, float]]:
 
 def format_figures(report: Any) -> str:
     def format_delay(key: str) -> str:
-        return "/".join(f"{(report[key] or {}).get(statistic) or 0:.3g}" for statistic in ("p50", "p99", "max"))
+        values = (report[key][statistic] for statistic in ("p50", "p99", "max"))
+        return "/".join("-" if value is None else f"{value:.4g}" for value in values)
 
     return (
         f"{report['outcome']}; {((report['attack_pps'] or 0) + (report['player_pps'] or 0)) / 1e6:.1f} Mpps, "

@@ -1,6 +1,7 @@
 // The tracker's own cost per mirrored packet at 25 million sessions, without sockets.
 #include <benchmark/benchmark.h>
 
+#include "bench/session_count.h"
 #include "packet/builder.h"
 #include "rules/formats/parser.h"
 #include "tracker/confirmer.h"
@@ -11,7 +12,8 @@
 namespace seawall::tracker {
 namespace {
 
-constexpr uint32_t kSessionCount = 25'000'000;
+using bench::kSessionCount;
+
 constexpr size_t kBatchSize = MirrorIntake::kBatchSizeMax;
 constexpr size_t kSourceOffset = kDatagramIpOffset + 12;
 

@@ -15,12 +15,62 @@ from lab_runner import BUILD_DIRECTORY  # noqa: E402
 from search_rate import choose_factor, disable_offloads, multiply_load  # noqa: E402
 from summary import Runs, format_targets  # noqa: E402
 
+SHORT_SCENARIO = """
+duration = "4s"
+[cluster]
+filters = 2
+max_sessions = 10_000
+[[population.class]]
+name = "playing"
+handshake = "udp_echo"
+sessions = 200
+[[attack]]
+kind = "reflection"
+packets_per_second = 10_000
+"""
+
 
 def test_comparison_measures_the_roofline_and_the_filter(tmp_path: Path) -> None:
     report = tmp_path / "report.json"
     options = ["--only=batched", "--match=flood-heavy: ", "--sessions=500000", "--repeats=1", "--milliseconds=100"]
     subprocess.run([sys.executable, REPOSITORY / "bench/compare.py", *options, "--report", report], check=True)
     assert [case["loop"] for case in json.loads(report.read_text())["packets"]] == ["roofline", "filter", "shedding"]
+
+
+# The other cases of these programs take up to minutes.
+CASES_BY_PROGRAM = {"admission_benchmark": "retrying_5k", "replication_benchmark": "/3/2/20/10/", "table_benchmark": "fill:83/ipv6:20/(hit:90|tracker:1|iter)",}
+
+
+@pytest.mark.parametrize("name", sorted(path.stem for path in (REPOSITORY / "bench").glob("*_benchmark.cpp")))
+def test_benchmark_program_runs(name: str) -> None:
+    options = [f"--benchmark_filter={CASES_BY_PROGRAM.get(name, '.')}", "--benchmark_min_time=0.001"]
+    command = ["env", "SEAWALL_SESSIONS=500000", BUILD_DIRECTORY / name, "--benchmark_format=json", *options]
+    results = json.loads(subprocess.check_output(command))["benchmarks"]
+    assert results
+    assert [result["error_message"] for result in results if result.get("error_occurred")] == []
+
+
+def run_script(name: str, *arguments: object) -> str:
+    return subprocess.check_output([sys.executable, REPOSITORY / "bench" / name, *map(str, arguments)], text=True)
+
+
+def test_rule_edit_benchmark_runs() -> None:
+    output = run_script("rule_edits.py", "--program", BUILD_DIRECTORY / "seawall", "--edit-count=20")
+    assert "20 edits at 100/s: 0 failed, 0 lost" in output
+
+
+def test_build_comparison_runs() -> None:
+    output = run_script("compare_builds.py", BUILD_DIRECTORY, "--only=server-push", "--repeats=1")
+    assert "push of one server, median, ms" in output
+
+
+@pytest.mark.parametrize(
+    ("name", "options", "expected_text"),
+    [("search_rate.py", ["--steps=1"], "Lossless: load x1.000: passed"), ("thread_costs.py", [], "passed; ")],
+)
+def test_scenario_benchmark_runs(tmp_path: Path, name: str, options: list[str], expected_text: str) -> None:
+    (tmp_path / "short.toml").write_text(SHORT_SCENARIO)
+    assert expected_text in run_script(name, tmp_path / "short.toml", *options)
 
 
 def test_summary_divides_the_runs_of_each_repeat_and_omits_unmeasured_rows() -> None:
