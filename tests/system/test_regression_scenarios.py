@@ -21,6 +21,7 @@ def reduce_site_budget(limit: str, bound: str) -> Reduction:
 SMALL_TABLE = (("[cluster]", "[cluster]\nmax_sessions = 200_000"),)
 
 REDUCTIONS = {
+    "carpet-ports": Reduction(8),
     "carpet-syn": reduce_site_budget("flows_per_second = 500_000", "510_000"),
     "carpet-udp-large": reduce_site_budget("bytes_per_second = 500_000_000", "365_000"),
     "closed-tcp-connections": Reduction(

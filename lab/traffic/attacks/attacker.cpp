@@ -202,6 +202,11 @@ void Attacker::handle_arrival(const Tag& tag) {
   const size_t address_index =
       2 * (frame.flow.server - context_.settings.attacks[tag.source].servers.first) + (frame.flow.is_ipv6 ? 1 : 0);
   arrival_counters_.push_back(&context_.site.exchanges[context_.index].attack_arrivals[tag.source][address_index]);
+  // At a closed port, a UDP packet passes as a possible reply to the server, which is no new flow.
+  if (traits.is_flow_per_packet &&
+      (!context_.settings.checker.lists_servers || is_service_port(frame.flow.is_tcp, frame.flow.server_port))) {
+    arrival_counters_.push_back(&context_.site.exchanges[context_.index].new_flow_arrivals);
+  }
   mirror_.copy_inbound_packet(MirrorPosition::kAfterFilters, frame);
 
   const std::optional<Message> answer = select_answer(frame, tag);

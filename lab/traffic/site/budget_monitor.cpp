@@ -88,14 +88,10 @@ void BudgetMonitor::add_closed_port_budget() {
 
 void BudgetMonitor::add_site_budgets() {
   const rules::SiteLimits& limits = site_.settings.checker.site_limits;
-  const auto add_budget = [&](const char* unit, const std::vector<size_t>& indexes, BudgetRate rate,
-                              bool counts_bytes) {
-    budgets_.push_back(
-        {indexes,
-         {},
-         counts_bytes,
-         BudgetCheck(
-             unit, {&rate, 1}, [](size_t) { return "the site"; }, read_clock(), counts_bytes ? kPacketSizeMax : 1)});
+  const auto add_budget = [&](const char* unit, const std::vector<size_t>& indexes, BudgetRate rate, Measure measure) {
+    const auto describe = [](size_t) { return "the site"; };
+    const double packet_cost = measure == Measure::kBytes ? kPacketSizeMax : 1;
+    budgets_.push_back({indexes, {}, measure, BudgetCheck(unit, {&rate, 1}, describe, read_clock(), packet_cost)});
   };
   const std::vector<size_t> unconfirmed =
       select_phases(std::nullopt, [](const AttackPhase&, const AttackTraits& traits) { return !traits.may_establish; });
@@ -103,9 +99,9 @@ void BudgetMonitor::add_site_budgets() {
   const bool has_lasting_flows =
       std::ranges::any_of(unconfirmed, [&](size_t index) { return site_.attacks.get_traits(index).repeats_tuples; });
   const double extra_rate = has_lasting_flows ? 1e12 : 0;
-  add_budget("new flows", select_phases(std::nullopt, is_new_flow), {1.0 * limits.flows_per_second}, false);
-  add_budget("unconfirmed packets", unconfirmed, {1.0 * limits.packets_per_second, extra_rate}, false);
-  add_budget("unconfirmed bytes", unconfirmed, {1.0 * limits.bytes_per_second, extra_rate}, true);
+  add_budget("new flows", {}, {1.0 * limits.flows_per_second}, Measure::kNewFlows);
+  add_budget("unconfirmed packets", unconfirmed, {1.0 * limits.packets_per_second, extra_rate}, Measure::kPackets);
+  add_budget("unconfirmed bytes", unconfirmed, {1.0 * limits.bytes_per_second, extra_rate}, Measure::kBytes);
 }
 
 void BudgetMonitor::add_server_budget(const std::string& unit, std::vector<size_t> phase_indexes,
@@ -125,18 +121,23 @@ void BudgetMonitor::add_server_budget(const std::string& unit, std::vector<size_
   const auto describe = [first](size_t index) {
     return fmt::format("the IPv{} address of server {}", index % 2 == 0 ? 4 : 6, first + index / 2);
   };
-  budgets_.push_back(
-      {std::move(phase_indexes), {first, end - first}, false, BudgetCheck(unit, rates, describe, read_clock())});
+  budgets_.push_back({std::move(phase_indexes),
+                      {first, end - first},
+                      Measure::kPackets,
+                      BudgetCheck(unit, rates, describe, read_clock())});
 }
 
 std::vector<uint64_t> BudgetMonitor::count_arrivals(const Budget& budget) const {
   const bool is_site = budget.servers.count == 0;
   std::vector<uint64_t> counts(is_site ? 1 : 2 * budget.servers.count);
+  if (budget.measure == Measure::kNewFlows) {
+    for (const ShardExchange& exchange : site_.exchanges) counts[0] += exchange.new_flow_arrivals;
+  }
   for (const size_t phase_index : budget.phase_indexes) {
     const size_t offset = 2 * (site_.settings.attacks[phase_index].servers.first - budget.servers.first);
     Frame frame = site_.attacks.make_frame({true, static_cast<uint8_t>(phase_index)});
     frame.flow.is_ipv6 = false;
-    const uint64_t cost = budget.counts_bytes ? get_ip_size(frame) : 1;
+    const uint64_t cost = budget.measure == Measure::kBytes ? get_ip_size(frame) : 1;
     for (const ShardExchange& exchange : site_.exchanges) {
       for (size_t index = offset; const std::atomic<uint64_t>& count : exchange.attack_arrivals[phase_index]) {
         counts[is_site ? 0 : index++] += cost * count.load(std::memory_order_relaxed);  // Ordered by received_until.

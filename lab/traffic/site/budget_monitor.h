@@ -16,11 +16,16 @@ class BudgetMonitor {
   void check_budgets(Findings& findings);
 
  private:
+  enum class Measure : uint8_t {
+    kPackets,
+    kBytes,
+    kNewFlows,  ///< Of the whole site and of all phases.
+  };
   /// One limit, for the site or for each address of `servers`, and the attack phases that use it.
   struct Budget {
     std::vector<size_t> phase_indexes;
     ServerRange servers;  ///< Empty for the site.
-    bool counts_bytes = false;
+    Measure measure = Measure::kPackets;
     BudgetCheck check;
   };
   using PhasePredicate = std::function<bool(const AttackPhase&, const AttackTraits&)>;

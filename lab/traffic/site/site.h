@@ -48,6 +48,7 @@ struct alignas(64) ShardExchange {
   /// The attack packets that reached the servers: by phase, then for the IPv4 and the IPv6 address of each of its
   /// servers. Only the thread itself writes them.
   std::vector<std::vector<std::atomic<uint64_t>>> attack_arrivals;
+  std::atomic<uint64_t> new_flow_arrivals{0};  ///< Those that began a flow at an open port.
 };
 
 enum class Stage : uint8_t { kWaiting, kRamp, kTimeline, kFinishing };
