@@ -94,6 +94,8 @@ void Checker::record_status(const StatusSample& sample) {
   record_increase(sample.node, {now, sample.socket_drop_count}, socket_drop_counts_[sample.node],
                   &History::NodeRecord::overflows);
   record_increase(sample.node, {now, sample.shed_count}, shed_counts_[sample.node], &History::NodeRecord::shedding);
+  record_increase(sample.node, {now, sample.refusal_count}, refusal_counts_[sample.node],
+                  &History::NodeRecord::refusals);
   const std::string context = history_->describe(now, sample.node);
   check_table_version(sample, context);
   check_rule_version(sample, context);

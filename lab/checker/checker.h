@@ -28,6 +28,7 @@ struct StatusSample {
   uint64_t socket_drop_count = 0;
   uint64_t shed_count = 0;
   bool is_loading = false;
+  uint64_t refusal_count = 0;  ///< Of sessions, at the table's capacity, a quota or a limit on weak sessions.
 };
 
 /// Records what was done to the cluster and what its nodes reported, and checks the reports. Thread-safe.
@@ -96,6 +97,7 @@ class Checker {
   std::map<NodeId, TimedCount> weak_flow_counts_;    ///< At each node's last status.
   std::map<NodeId, TimedCount> socket_drop_counts_;  ///< Likewise.
   std::map<NodeId, TimedCount> shed_counts_;
+  std::map<NodeId, TimedCount> refusal_counts_;
   Findings findings_;
 };
 

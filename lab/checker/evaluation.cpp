@@ -128,11 +128,15 @@ bool is_behind_faulty_link(NodeId filter, const Interval& interval, const Histor
 void evaluate_deadline_probe(const PacketRecord& record, const History& history, Findings& findings) {
   if (record.arrival_count == 0) {
     const Interval join{history.to_instant(record.reference), record.sent};
-    if (classify_loss(record, history) != Loss::kDropped ||
-        history.is_establishment_disturbed(join, record.get_join_limits()) ||
+    if (classify_loss(record, history) != Loss::kDropped) return;
+    LateSessions& late = findings.late_sessions;
+    if (history.is_establishment_disturbed(join, record.get_join_limits()) ||
         is_behind_faulty_link(record.filter, join, history)) {
+      ++late.excused_count;
       return;
     }
+    ++late.count;
+    late.longest_wait = std::max(late.longest_wait, join.end - join.begin);
     findings.add_timing_violation(Promise::kP1, history.is_near_stall(join), [&] {
       return history.describe(record.sent, record.filter) + ": did not forward a session 250 ms after its handshake";
     });

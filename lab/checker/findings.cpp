@@ -1,5 +1,7 @@
 #include "lab/checker/findings.h"
 
+#include <algorithm>
+
 namespace seawall::lab {
 
 void CheckResult::merge(const CheckResult& other) {
@@ -14,6 +16,9 @@ void CheckResult::merge(const CheckResult& other) {
 void Findings::merge(const Findings& other) {
   for (size_t index = 0; index < kPromiseCount; ++index) checks[index].merge(other.checks[index]);
   undecided.merge(other.undecided);
+  late_sessions.count += other.late_sessions.count;
+  late_sessions.excused_count += other.late_sessions.excused_count;
+  late_sessions.longest_wait = std::max(late_sessions.longest_wait, other.late_sessions.longest_wait);
   expiry_sample_count += other.expiry_sample_count;
   inconclusive_probe_count += other.inconclusive_probe_count;
   for (size_t index = 0; index < excused_losses.size(); ++index) {

@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
+
 namespace seawall::lab {
 
 enum class Promise : uint8_t { kP1, kP2, kP3, kP4, kP5, kP6, kP7 };
@@ -21,6 +23,13 @@ enum class AcceptedLimit : uint8_t {
 struct ExcusedLosses {
   uint64_t packet_count = 0;  ///< Of players.
   uint64_t probe_count = 0;
+};
+
+/// The joins that a running filter in use did not forward 250 ms after their handshake.
+struct LateSessions {
+  uint64_t count = 0;
+  uint64_t excused_count = 0;  ///< Others, which a fault or real pressure explains.
+  Duration longest_wait{};     ///< Of `count`, until the probe that showed it.
 };
 
 struct CheckResult {
@@ -61,6 +70,7 @@ struct Findings {
   std::array<CheckResult, kPromiseCount> checks;  ///< Index 0 is P1.
   /// Checks that failed near a stall of the lab's machine. Either may be the cause, so each makes the run invalid.
   CheckResult undecided;
+  LateSessions late_sessions;
   uint64_t expiry_sample_count = 0;  ///< The P5 samples that check that a session did expire.
   /// Probes that had to pass, but that a late lab thread misrouted or an overloaded filter may have shed.
   uint64_t inconclusive_probe_count = 0;

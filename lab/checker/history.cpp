@@ -244,8 +244,9 @@ bool History::has_pressure(const Interval& interval) const {
 bool History::has_real_pressure(const Interval& interval, JoinLimits limits) const {
   const Interval polled = interval.widen(kPressureMargin);
   return std::ranges::any_of(nodes, [&](const NodeRecord& node) {
-    return node.pressure.overlaps(polled) && (limits.may_exceed_quota || node.table_limit.overlaps(polled) ||
-                                              (limits.is_weak && node.weak_limit.overlaps(polled)));
+    return node.pressure.overlaps(polled) && node.refusals.overlaps(polled) &&
+           (limits.may_exceed_quota || node.table_limit.overlaps(polled) ||
+            (limits.is_weak && node.weak_limit.overlaps(polled)));
   });
 }
 

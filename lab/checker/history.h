@@ -51,6 +51,7 @@ class History {
     IntervalSet usable;       ///< By BFD.
     IntervalSet used;         ///< By the router or the mirror, after the convergence time.
     IntervalSet pressure;     ///< As the node reported it.
+    IntervalSet refusals;     ///< It reported that it had refused sessions at a limit.
     IntervalSet table_limit;  ///< Its table was nearly full.
     IntervalSet weak_limit;   ///< Its weak sessions were near their cap, or weak flows began at near the site's rate.
     IntervalSet overflows;    ///< It reported that its receive queue had dropped packets.
@@ -92,7 +93,8 @@ class History {
   bool has_ready_filter(const Interval& interval) const;
   const NodeSet& get_filters() const { return filters_; }
   bool has_pressure(const Interval& interval) const;
-  /// Returns whether a node reported pressure while a limit that applies to the join could be reached.
+  /// Returns whether a node reported pressure and refused sessions while a limit that applies to the join could be
+  /// reached.
   bool has_real_pressure(const Interval& interval, JoinLimits limits) const;
   bool is_establishment_disturbed(const Interval& interval, JoinLimits limits) const {
     return may_lack_quorum(interval) || has_real_pressure(interval, limits);

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
+#include <array>
 #include <cmath>
 #include <nlohmann/json.hpp>
 
@@ -26,7 +27,7 @@ h1 span { color: #fff; background: #b3261e; border-radius: 4px; padding: 2px 10p
 h1 .PASSED { background: #1b7f4b } h1 .INVALID { background: #9a6700 }
 h2 span { display: inline-block; font-weight: 400; margin-left: 14px } h2 span::before { content: "\2501  " }
 th, td { text-align: left; vertical-align: top; padding: 1px 16px 1px 0 } th { white-space: nowrap }
-li { white-space: pre-wrap } text { font-size: 12px; fill: #5b6773 }
+#promises td + td { white-space: nowrap } li { white-space: pre-wrap } text { font-size: 12px; fill: #5b6773 }
 body > svg { display: block; width: calc(100% - 92px); margin-left: 80px; overflow: visible } svg svg { overflow: visible }
 line { stroke: #dde2e7 } path { vector-effect: non-scaling-stroke; fill: none; stroke: currentColor; stroke-width: 1.6; stroke-linecap: round }
 rect { fill: #c2410c } rect.push { fill: #6d28d9 } rect.upgrade, rect.drain { fill: #0e7490 }
@@ -43,6 +44,7 @@ struct Series {
 struct Chart {
   const char* title;
   std::vector<Series> series;
+  std::string (*format_value)(double) = format_quantity;
 };
 
 std::string escape_html(const std::string& text) {
@@ -78,7 +80,7 @@ class TimelinePainter {
     for (int index = 0; index <= step_count; ++index) {
       shapes += fmt::format(
           R"(<line x2="100%" y1="{0:.1f}" y2="{0:.1f}"/><text y="{0:.1f}" dx="-6" dy="4" text-anchor="end">{1}</text>)",
-          get_y(index, step_count), format_quantity(step * index));
+          get_y(index, step_count), chart.format_value(step * index));
     }
     for (size_t index = 0; index < chart.series.size(); ++index) {
       legend += fmt::format(R"(<span class="series-{}">{}</span>)", index, chart.series[index].label);
@@ -159,13 +161,34 @@ class TimelinePainter {
   double seconds_;
 };
 
+std::string format_promises(const Json& report) {
+  constexpr std::array<std::pair<const char*, const char*>, 7> kPromises{{
+      {"Establishment", "Every filter forwards a new session within 250 ms, and no fault or upgrade drops it."},
+      {"Rejoin", "A restarted filter gets no traffic until it has every session."},
+      {"Rules", "A rule set runs as a whole, and a filter never returns to an older one."},
+      {"Pressure", "A flood or a full table evicts no session, and blocks no joins at other services."},
+      {"Expiry", "A session expires after its idle timeout, and within twice that time plus 2 s."},
+      {"No leaks", "Traffic without a session is dropped, or stays within its budget."},
+      {"Half-open flows", "A server's answer to a spoofed packet makes no session."},
+  }};
+  std::string html = R"(<h2>Promises</h2><table id="promises">)";
+  for (size_t number = 1; const auto& [name, text] : kPromises) {
+    const Json& check = report.at("checks").at(fmt::format("p{}", number));
+    html += fmt::format("<tr><th>P{} {}<td>{}<td>{} violations in {} samples", number++, name, text,
+                        check.at("violations").dump(), format_quantity(check.at("samples").get<double>()));
+  }
+  return html + "</table>";
+}
+
 std::string format_timeline(const Json& report) {
   const std::vector<Chart> charts = {
       {"Attack, packets per second", {{"attack_pps", "sent"}, {"attack_forwarded_pps", "forwarded"}}},
       {"Delivery, player packets per second", {{"player_pps", "sent"}, {"player_delivered_pps", "delivered"}}},
       {"Player packets lost per second, counted 1 to 2 s later",
        {{"failover_losses_per_second", "sent to a failed filter"}, {"drops_per_second", "dropped"}}},
-      {"Propagation, milliseconds", {{"propagation_p99_ms", "p99"}, {"propagation_max_ms", "maximum"}}},
+      {"Propagation of a new session to every filter",
+       {{"propagation_p99_ms", "p99"}, {"propagation_max_ms", "maximum"}},
+       format_milliseconds},
       {"Ready nodes", {{"ready_filter_count", "filters"}, {"ready_tracker_count", "trackers"}}},
   };
   const TimelinePainter painter(report);
@@ -173,7 +196,7 @@ std::string format_timeline(const Json& report) {
   for (const auto& [label, figures] : format_figures(report)) {
     html += fmt::format("<tr><th>{}<td>{}", label, escape_html(figures));
   }
-  html += "</table>" + painter.draw_actions();
+  html += "</table>" + format_promises(report) + painter.draw_actions();
   for (const Chart& chart : charts) html += painter.draw_chart(chart);
   html += "<h2>Actions</h2><table>";
   for (const Json& action : report.at("actions")) {

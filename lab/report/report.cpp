@@ -22,7 +22,7 @@ Json to_json(const Distribution& distribution) {
   const auto get = [&](double value) { return distribution.sample_count > 0 ? Json(value) : Json(); };
   return {{"p50", get(distribution.p50)},
           {"p99", get(distribution.p99)},
-          {"max", get(distribution.max)},
+          {"max", distribution.max > 0 ? Json(distribution.max) : get(distribution.max)},
           {"samples", distribution.sample_count}};
 }
 
@@ -72,6 +72,8 @@ void add_checks(const Findings& findings, Json& report) {
     const ExcusedLosses& losses = findings.excused_losses.at(index++);
     report["accepted_limits"][name] = {{"packets", losses.packet_count}, {"probes", losses.probe_count}};
   }
+  report["late_sessions"] = {{"count", findings.late_sessions.count},
+                             {"excused_count", findings.late_sessions.excused_count}};
   report["expiry_sample_count"] = findings.expiry_sample_count;
   report["inconclusive_probe_count"] = findings.inconclusive_probe_count;
   report["undecided_checks"] = {{"count", findings.undecided.violation_count},

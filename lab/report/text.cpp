@@ -18,15 +18,23 @@ std::string format_percentage(const Json& fraction) {
   return fmt::format("{:g}%", std::floor(fraction.get<double>() * 1e5) / 1e3);
 }
 
+std::string format_time(const Json& milliseconds) {
+  return milliseconds.is_number() ? format_milliseconds(milliseconds.get<double>()) : "-";
+}
+
+std::string format_seconds(const Json& seconds) {
+  return seconds.is_number() ? format_milliseconds(seconds.get<double>() * 1000) : "-";
+}
+
 std::string format_distribution(const Json& distribution) {
-  return fmt::format("p50 {} ms, p99 {} ms, max {} ms", format_number(distribution.at("p50")),
-                     format_number(distribution.at("p99")), format_number(distribution.at("max")));
+  if (distribution.at("max").is_null()) return "no sample";
+  return fmt::format("p50 {}, p99 {}, max {}", format_time(distribution.at("p50")), format_time(distribution.at("p99")),
+                     format_time(distribution.at("max")));
 }
 
 std::string format_early_delivery(const Json& delivery) {
-  return fmt::format("{} of {} packets delivered, longest gap {} ms",
-                     format_percentage(delivery.at("delivery_fraction")), format_number(delivery.at("packets_sent")),
-                     format_number(delivery.at("longest_gap_ms")));
+  return fmt::format("{} of {} packets delivered, longest gap {}", format_percentage(delivery.at("delivery_fraction")),
+                     format_number(delivery.at("packets_sent")), format_time(delivery.at("longest_gap_ms")));
 }
 
 std::string format_class(const std::string& name, const Json& results) {
@@ -37,14 +45,14 @@ std::string format_class(const std::string& name, const Json& results) {
 }
 
 std::string format_slow_join(const Json& join) {
-  const auto get = [&](const char* key) { return format_number(join.at(key)); };
+  const auto get = [&](const char* key) { return format_time(join.at(key)); };
   std::string late_filters;
   for (const auto& filter : join.at("late_filters").items())
     late_filters += (late_filters.empty() ? " (late: " : ", ") + filter.key();
-  return fmt::format(
-      "at {} s through {}: first filter after {} ms, last after {} ms{}; the lab sent {} ms and received {} ms late",
-      get("seconds"), join.at("tracker").get<std::string>(), get("first_filter_ms"), get("last_filter_ms"),
-      late_filters.empty() ? "" : late_filters + ")", get("lab_send_lag_ms"), get("lab_receive_lag_ms"));
+  return fmt::format("at {} through {}: first filter after {}, last after {}{}; the lab sent {} and received {} late",
+                     format_seconds(join.at("seconds")), join.at("tracker").get<std::string>(), get("first_filter_ms"),
+                     get("last_filter_ms"), late_filters.empty() ? "" : late_filters + ")", get("lab_send_lag_ms"),
+                     get("lab_receive_lag_ms"));
 }
 
 /// Returns every loss that is no violation.
@@ -70,6 +78,32 @@ std::vector<std::string> list_excused_losses(const Json& report) {
   return texts;
 }
 
+/// Returns the figures that a run without faults, pressure or violations does not have.
+std::vector<std::pair<std::string, std::string>> format_disturbances(const Json& report) {
+  std::vector<std::pair<std::string, std::string>> figures;
+  if (const Json& periods = report.at("loss_periods"); periods.at("count") > 0) {
+    figures.emplace_back("loss periods",
+                         fmt::format("{}, the longest {}, in all {}", format_number(periods.at("count")),
+                                     format_time(periods.at("longest_ms")), format_time(periods.at("total_ms"))));
+  }
+  if (const Json& use = report.at("filters_in_use"); use.at("removal_count") > 0) {
+    figures.emplace_back(
+        "routes", fmt::format("{} removals of a filter; at least {} of the filters were in use",
+                              format_number(use.at("removal_count")), format_percentage(use.at("fraction_min"))));
+  }
+  if (const Json& late = report.at("late_sessions"); late.at("count") > 0 || late.at("excused_count") > 0) {
+    figures.emplace_back("late joins",
+                         fmt::format("{} without an excuse, {} during a fault or pressure",
+                                     format_number(late.at("count")), format_number(late.at("excused_count"))));
+  }
+  for (const auto& [key, cause] : {std::pair{"disturbed_propagation_ms", "during a fault or pressure"},
+                                   {"lost_copy_propagation_ms", "after a lost mirror copy"}}) {
+    if (report.at(key).at("samples") == 0) continue;
+    figures.emplace_back("propagation", fmt::format("{}: {}", cause, format_distribution(report.at(key))));
+  }
+  return figures;
+}
+
 std::string format_checks(const Json& report) {
   std::vector<std::string> parts;
   for (const auto& [name, check] : report.at("checks").items()) {
@@ -93,6 +127,11 @@ std::string format_quantity(double value) {
   return fmt::format("{:.3g}{}", value, prefix);
 }
 
+std::string format_milliseconds(double milliseconds) {
+  if (std::abs(milliseconds) < 999.5) return fmt::format("{:.3g} ms", milliseconds);
+  return fmt::format("{:g} s", std::round(milliseconds / 10) / 100);
+}
+
 std::string format_progress(const Json& row) {
   const auto get = [&](const char* key) { return format_number(row.at(key)); };
   return fmt::format("sessions {:>5} | attack {:>5} pps | players {:>5} pps | filters ready {} | violations {}",
@@ -110,18 +149,18 @@ std::vector<std::pair<std::string, std::string>> format_figures(const Json& repo
   std::vector<std::pair<std::string, std::string>> figures = {
       {"load", fmt::format("{} sessions, {} attack pps, {} player pps, {} changes/s", get("session_count"),
                            get("attack_pps"), get("player_pps"), get("changes_per_second"))},
-      {"players",
-       fmt::format("{} disconnected, {} packets dropped, {} delivered, longest gap {} ms", get("sessions_disconnected"),
-                   get("established_packets_dropped"),
-                   format_percentage(report.at("in_session").at("delivery_fraction")), get("longest_gap_ms"))},
+      {"players", fmt::format("{} disconnected, {} packets dropped, {} delivered, longest gap {}",
+                              get("sessions_disconnected"), get("established_packets_dropped"),
+                              format_percentage(report.at("in_session").at("delivery_fraction")),
+                              format_time(report.at("longest_gap_ms")))},
       {"joins", fmt::format("{} at attacked servers, {} at the others", format_percentage(joins.at("targeted")),
                             format_percentage(joins.at("untargeted")))},
       {"time to join", format_distribution(report.at("join_time_ms"))},
       {"no session", format_early_delivery(report.at("before_session"))},
       {"propagation", format_distribution(report.at("propagation_ms"))},
       {"added delay", format_distribution(report.at("added_delay_ms"))},
-      {"nodes", fmt::format("{} rejoins, slowest {} s; {} packets per filter CPU-second", get("rejoin_count"),
-                            get("rejoin_seconds_max"), get("filter_packets_per_cpu_second"))},
+      {"nodes", fmt::format("{} rejoins, slowest {}; {} packets per filter CPU-second", get("rejoin_count"),
+                            format_seconds(report.at("rejoin_seconds_max")), get("filter_packets_per_cpu_second"))},
       {"peak memory",
        fmt::format("{}B in a filter, {}B in a tracker", get("filter_rss_bytes_max"), get("tracker_rss_bytes_max"))},
       {"violations", format_checks(report) + " samples"},
@@ -134,9 +173,11 @@ std::vector<std::pair<std::string, std::string>> format_figures(const Json& repo
     if (has_failed_join || results.at("before_session").at("packets_lost") > 0)
       figures.emplace_back("class", format_class(name, results));
   }
+  std::ranges::move(format_disturbances(report), std::back_inserter(figures));
   if (report.at("machine_stall_count") > 0) {
-    figures.emplace_back("machine", fmt::format("{} stalls of a CPU or of the router, up to {} ms",
-                                                get("machine_stall_count"), get("machine_stall_ms_max")));
+    figures.emplace_back("machine",
+                         fmt::format("{} stalls of a CPU or of the router, up to {}", get("machine_stall_count"),
+                                     format_time(report.at("machine_stall_ms_max"))));
   }
   if (report.at("is_cpu_stall_detection_active") == false) {
     figures.emplace_back("machine", "stalls of a CPU were not detected, because SCHED_FIFO was refused");

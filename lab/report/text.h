@@ -9,6 +9,8 @@ namespace seawall::lab {
 /// Returns three significant digits with a decimal prefix, such as "25.0M".
 std::string format_quantity(double value);
 inline std::string format_quantity(uint64_t value) { return format_quantity(static_cast<double>(value)); }
+/// Returns text such as "0.25 ms" or "87.1 s".
+std::string format_milliseconds(double milliseconds);
 
 /// Returns one line of live progress for a row of the timeline.
 std::string format_progress(const nlohmann::ordered_json& row);

@@ -27,6 +27,14 @@ double get_sync_bytes(const json& status) {
   return get_counter(status, "sync_bytes_received") + status.at("counters").value("soft_state_bytes_received", 0.0);
 }
 
+uint64_t count_refusals(const json& status) {
+  uint64_t count = 0;
+  for (const char* limit : {"table_full", "server_quota", "weak_cap", "weak_quota", "weak_rate"}) {
+    count += status.value(json::json_pointer("/counters/inserts_refused") / limit, uint64_t{0});
+  }
+  return count;
+}
+
 StatusSample to_status_sample(NodeId node, const json& status) {
   const auto version = status.at("table_version").get<std::string>();
   return {.node = node,
@@ -39,7 +47,8 @@ StatusSample to_status_sample(NodeId node, const json& status) {
           .is_under_pressure = status.at("under_pressure"),
           .socket_drop_count = status.at("counters").value("socket_drops", uint64_t{0}),
           .shed_count = status.value(json::json_pointer("/counters/dropped/overload"), uint64_t{0}),
-          .is_loading = !status.at("snapshot_fraction").is_null()};
+          .is_loading = !status.at("snapshot_fraction").is_null(),
+          .refusal_count = count_refusals(status)};
 }
 
 }  // namespace

@@ -64,6 +64,7 @@ void Shard::run_batch() {
     accountant_.resend_lost_packets();
     attacker_.send_packets();
   }
+  if (stage == Stage::kFinishing) meter_.finish_samples();
   interleaver_.finish_batch();
   uplink_.flush_batches();
   joins_.finish_batch();

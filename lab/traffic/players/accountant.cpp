@@ -83,11 +83,8 @@ bool Accountant::mirror_forwarded_packet(const PacketRecord& record, uint64_t se
 }
 
 void Accountant::record_delay(const PacketRecord& record, Instant arrival) {
-  // A slow system call leaves the send time uncertain.
-  if (!context_.is_timeline || record.send_lag_ms > 0) return;
-  const Duration delay = arrival - record.sent;
-  if (delay > 10ms && context_.history->is_sent_to_stopped_node(record.filter, {record.sent, record.sent})) return;
-  context_.statistics.added_delay.add(delay);
+  // The time of a slow system call is the lab's own.
+  if (context_.is_timeline) context_.statistics.added_delay.add(arrival - record.get_send_interval().end);
 }
 
 void Accountant::retire_records() {

@@ -42,9 +42,6 @@ void PropagationMeter::trace_late_join(SessionId session, Instant handshake_end,
 void PropagationMeter::cancel_trace(SessionId session) { std::erase(traced_sessions_, session); }
 
 void PropagationMeter::start_sample(Sample sample) {
-  for (const NodeId filter : context_.routes->filters) sample.pending_filters.set(filter);
-  sample.pending_filters &= context_.routes->health.ready;
-  if (sample.pending_filters.none()) return;
   sample.timing.tracker = context_.select_tracker(population_.get_flow(sample.session), Direction::kInbound);
   if (sample.is_trace) traced_sessions_.push_back(sample.session);
   rounds_.schedule(sample.timing.handshake_end + sample.next_offset, next_number_);
@@ -68,26 +65,22 @@ bool PropagationMeter::send_round(uint32_t number, Sample& sample) {
   const Instant now = context_.now;
   if (sample.is_trace && std::ranges::count(traced_sessions_, sample.session) == 0) return false;
   const Session* session = population_.find_session(sample.session);
-  const Duration timeout =
-      std::max(kEstablishmentTimeout, population_.get_class(sample.session.class_index).join_timeout);
   if (session == nullptr || session->state == SessionState::kFree || session->state == SessionState::kDeparted ||
-      now > sample.timing.handshake_end + timeout) {
-    // A join that never got a session counts with the time that it waited.
-    if (sample.established == kNever && (sample.is_trace || now > sample.timing.handshake_end + kPropagationBound)) {
-      sample.timing.last_filter = std::min(now - sample.timing.handshake_end, timeout);
-      record_sample(sample);
-    }
+      now > sample.timing.handshake_end + get_timeout(sample)) {
+    record_unfinished_sample(sample);
     return false;
   }
   if (now >= sample.established + kPropagationBound && !std::exchange(sample.is_deadline_probed, true)) {
     send_deadline_round(sample);
   }
-  sample.pending_filters &= context_.routes->health.ready;
-  if (sample.pending_filters.any() && now < sample.established + kPropagationTimeout) {
+  // Until the first filter has the session, the filters that come into use count too.
+  if (sample.established == kNever) sample.pending_filters = context_.history->get_filters();
+  sample.pending_filters &= context_.routes->used;
+  if ((sample.pending_filters.any() || sample.established == kNever) &&
+      now < sample.established + kPropagationTimeout) {
     probe_pending_filters(number, sample);
     return true;
   }
-  if (sample.established == kNever) return false;
   if (!sample.is_deadline_probed) {
     rounds_.schedule(sample.established + kPropagationBound, number);
     return true;
@@ -99,6 +92,31 @@ bool PropagationMeter::send_round(uint32_t number, Sample& sample) {
   }
   record_sample(sample);
   return false;
+}
+
+Duration PropagationMeter::get_timeout(const Sample& sample) const {
+  return std::max(kEstablishmentTimeout, population_.get_class(sample.session.class_index).join_timeout);
+}
+
+void PropagationMeter::finish_samples() {
+  for (auto& [number, sample] : samples_) {
+    if (!sample.is_trace) record_unfinished_sample(sample);
+  }
+  samples_.clear();
+}
+
+void PropagationMeter::record_unfinished_sample(Sample& sample) {
+  const Duration wait = std::min(context_.now - sample.timing.handshake_end, get_timeout(sample));
+  if ((sample.established != kNever && sample.pending_filters.none()) || wait <= kPropagationBound) return;
+  if (sample.established == kNever) record_establishment_pause(sample, context_.now);
+  sample.timing.last_filter = wait;
+  record_sample(sample);
+}
+
+void PropagationMeter::record_establishment_pause(const Sample& sample, Instant end) {
+  if (!context_.is_timeline || sample.is_trace) return;
+  Duration& longest_pause = context_.statistics.longest_establishment_pause;
+  longest_pause = std::max(longest_pause, end - last_establishment_);
 }
 
 void PropagationMeter::probe_pending_filters(uint32_t number, Sample& sample) {
@@ -138,10 +156,8 @@ void PropagationMeter::handle_passed_probe(const PacketRecord& record, Instant a
   const Duration offset = std::chrono::microseconds(record.reference);
   if (sample.established == kNever) {
     timing.first_filter = offset;
-    if (context_.is_timeline && !sample.is_trace) {
-      Duration& longest_pause = context_.statistics.longest_establishment_pause;
-      longest_pause = std::max(longest_pause, arrival - std::exchange(last_establishment_, arrival));
-    }
+    record_establishment_pause(sample, arrival);
+    if (context_.is_timeline && !sample.is_trace) last_establishment_ = arrival;
   }
   sample.established = std::min(sample.established, arrival);
   timing.last_filter = std::max(timing.last_filter, offset);

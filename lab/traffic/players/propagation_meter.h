@@ -6,7 +6,7 @@
 
 namespace seawall::lab {
 
-/// Measures, for a sample of joins, the time from the handshake's last packet until every ready filter forwards the
+/// Measures, for a sample of joins, the time from the handshake's last packet until every filter in use forwards the
 /// session. It probes each filter in rounds until one probe passes, and all of them again at P1's deadline.
 class PropagationMeter {
  public:
@@ -19,6 +19,8 @@ class PropagationMeter {
   /// Discards the trace of a join whose deadline probe was only delayed.
   void cancel_trace(SessionId session);
   void send_probes();
+  /// Call when the run ends, instead of send_probes().
+  void finish_samples();
   void handle_passed_probe(const PacketRecord& record, Instant arrival);
 
  private:
@@ -39,6 +41,10 @@ class PropagationMeter {
   bool send_round(uint32_t number, Sample& sample);
   void probe_pending_filters(uint32_t number, Sample& sample);
   void send_deadline_round(const Sample& sample);
+  Duration get_timeout(const Sample& sample) const;
+  /// A join that a filter still lacks after P1's bound counts with the time that it has waited.
+  void record_unfinished_sample(Sample& sample);
+  void record_establishment_pause(const Sample& sample, Instant end);
   void record_sample(const Sample& sample);
 
   ShardContext& context_;

@@ -47,6 +47,13 @@ void set_rates(const TrafficSettings& settings, const AttackPlan& attacks, const
   results.tracker_packet_count = statistics.get_timeline_count(Counter::kTrackerPackets);
 }
 
+/// Returns 0 if no session was late. Most late sessions are no sample of the propagation, or belong to the ramp.
+Duration find_longest_late_wait(const Statistics& statistics) {
+  const LateSessions& late = statistics.findings.late_sessions;
+  if (late.count == 0 || statistics.slow_joins.empty()) return late.longest_wait;
+  return std::max(late.longest_wait, statistics.slow_joins.front().last_filter);
+}
+
 void set_player_results(const Statistics& statistics, TrafficResults& results) {
   const Counters& counters = statistics.counters;
   results.sessions_disconnected = counters[Counter::kSessionsDisconnected];
@@ -57,6 +64,8 @@ void set_player_results(const Statistics& statistics, TrafficResults& results) {
   results.delivered_packet_count = counters[Counter::kPlayerDelivered];
   results.establishment_pause_ms = to_seconds(statistics.longest_establishment_pause) * 1000;
   results.propagation_ms = statistics.propagation.get_distribution();
+  results.propagation_ms.max =
+      std::max(results.propagation_ms.max, to_seconds(find_longest_late_wait(statistics)) * 1000);
   results.disturbed_propagation_ms = statistics.disturbed_propagation.get_distribution();
   results.lost_copy_propagation_ms = statistics.lost_copy_propagation.get_distribution();
   results.repaired_sample_count = counters[Counter::kRepairedSamples];

@@ -19,6 +19,7 @@ class CheckerTest : public testing::Test {
     sample_.is_under_pressure = true;
     for (int second = 0; second < 5; ++second) {
       checker_.add_possible_sessions(weak_flows_per_second, /*is_weak=*/true);
+      sample_.refusal_count += refusals_per_second_;
       checker_.record_status(sample_);
     }
     std::shared_ptr<const History> history;
@@ -26,6 +27,7 @@ class CheckerTest : public testing::Test {
     return history->has_real_pressure({now_, now_}, limits);
   }
 
+  uint64_t refusals_per_second_ = 1;
   Instant now_;
   ClusterConfig cluster_ = make_loopback_cluster(3, 4, 20'000);
   Checker checker_{cluster_, {.max_weak_sessions = 10, .weak_sessions_per_second = 1000}, [this] {
@@ -82,6 +84,12 @@ TEST_F(CheckerTest, ReportedPressureIsRealOnlyAtALimitThatAppliesToTheJoin) {
   EXPECT_FALSE(is_refusal_excused({}));
   sample_.session_count = cluster_.max_sessions;
   EXPECT_TRUE(is_refusal_excused({}));
+}
+
+TEST_F(CheckerTest, AnOverloadBesideANearlyFullTableIsNoRealPressure) {
+  sample_.session_count = cluster_.max_sessions * 95 / 100;
+  refusals_per_second_ = 0;
+  EXPECT_FALSE(is_refusal_excused({.is_weak = true, .may_exceed_quota = true}));
 }
 
 TEST_F(CheckerTest, P7FailsOnMoreWeakSessionsThanFlows) {

@@ -130,6 +130,8 @@ TEST(EngineTest, FindsLateJoinsDuringTheRampAndNamesTheLateFilter) {
   EXPECT_THAT(slowest.late_filters,
               testing::ElementsAre(testing::Pair(ModelCluster::kRejoiningFilter, slowest.last_filter)));
   EXPECT_GT(slowest.last_filter, 500ms);
+  EXPECT_GT(results.findings.late_sessions.count, 0);
+  EXPECT_GT(results.propagation_ms.max, 500);
 }
 
 TEST(EngineTest, OnlyAFloodNearTheBudgetOrFlowsAboveTheQuotaArePressureAtAServer) {

@@ -381,6 +381,7 @@ TEST_F(EvaluationTest, P3BindsADegradedFilterOnlyToItsOwnAcknowledgements) {
 
 TEST_F(EvaluationTest, P4FailsOnEvictionAndOnRefusalWithoutPressure) {
   history_.nodes[kTracker].pressure.add({at(10s), at(20s)});
+  history_.nodes[kTracker].refusals.add({at(10s), at(20s)});
   history_.nodes[kTracker].table_limit.add({at(10s), at(20s)});
   evaluate_join({.interval = {at(12s), at(17s)}}, history_, findings_);
   evaluate_join({.interval = {at(30s), at(35s)}, .is_obstructed = true}, history_, findings_);
@@ -393,6 +394,7 @@ TEST_F(EvaluationTest, P4FailsOnEvictionAndOnRefusalWithoutPressure) {
 
 TEST_F(EvaluationTest, PressureAtAnotherServersQuotaExcusesNoRefusalAndNoDelay) {
   history_.nodes[kTracker].pressure.add({at(0s), at(20s)});
+  history_.nodes[kTracker].refusals.add({at(0s), at(20s)});
   PacketRecord late = make_record(Purpose::kDeadlineProbe, 1250ms, 0);
   late.set_join_limits({.may_exceed_quota = true});
   evaluate_record(late);

@@ -56,6 +56,16 @@ TEST(ReportTest, AnInvalidRunDoesNotPassAndHidesNoViolation) {
   EXPECT_EQ(build_report({}, record)["violations"]["p5"], 2);
 }
 
+TEST(ReportTest, ThePageExplainsThePromisesAndGivesLongTimesInSeconds) {
+  RunRecord record = make_record();
+  record.traffic.added_delay_ms = {.sample_count = 9, .p50 = 0.25, .p99 = 999, .max = 87'100};
+  record.traffic.findings[Promise::kP7] = {.sample_count = 40, .violation_count = 2};
+  const std::string page = format_html(build_report({}, record));
+  EXPECT_THAT(page, HasSubstr("p50 0.25 ms, p99 999 ms, max 87.1 s"));
+  EXPECT_THAT(page, HasSubstr("P7 Half-open flows<td>A server's answer to a spoofed packet makes no session.<td>2 "
+                              "violations in 40 samples"));
+}
+
 TEST(ReportTest, NamesStayTextInThePage) {
   const std::string name = "\"><script>alert(1)</script>";
   RunRecord record = make_record();
