@@ -126,9 +126,12 @@ class Cluster {
  private:
   void start_node(NodeId id) {
     const RuleSet rules{.id = {.version = 1}, .content = std::make_shared<const Bytes>(1)};
-    nodes_[id] = std::make_unique<BenchmarkNode>(
-        ReplicaOptions{.id = id, .roster = roster_, .max_sessions = session_count_ * 6 / 5, .initial_rules = rules},
-        limits_);
+    nodes_[id] = std::make_unique<BenchmarkNode>(ReplicaOptions{.id = id,
+                                                                .roster = roster_,
+                                                                .max_sessions = session_count_ * 6 / 5,
+                                                                .initial_rules = rules,
+                                                                .bootstrap_deadline = Instant::max()},
+                                                 limits_);
   }
 
   void load_sessions() {

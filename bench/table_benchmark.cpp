@@ -120,10 +120,7 @@ BENCHMARK(measure_insert)
     ->ArgNames({"fill", "ipv6", "tracker"})
     ->ArgsProduct({{83}, {20}, {0, 1}})
     ->Iterations(bench::kSessionCount);
-BENCHMARK(measure_refresh)
-    ->ArgNames({"fill", "ipv6"})
-    ->ArgsProduct({{83}, {0, 20}})
-    ->Iterations(kLookUpCount);
+BENCHMARK(measure_refresh)->ArgNames({"fill", "ipv6"})->ArgsProduct({{83}, {0, 20}})->Iterations(kLookUpCount);
 BENCHMARK(measure_snapshot)->ArgNames({"fill", "ipv6"})->ArgsProduct({{83}, {0, 20}})->Iterations(1);
 
 }  // namespace

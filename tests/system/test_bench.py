@@ -38,7 +38,11 @@ def test_comparison_measures_the_roofline_and_the_filter(tmp_path: Path) -> None
 
 
 # The other cases of these programs take up to minutes.
-CASES_BY_PROGRAM = {"admission_benchmark": "retrying_5k", "replication_benchmark": "/3/2/20/10/", "table_benchmark": "fill:83/ipv6:20/(hit:90|tracker:1|iter)",}
+CASES_BY_PROGRAM = {
+    "admission_benchmark": "retrying_5k",
+    "replication_benchmark": "/3/2/20/10/",
+    "table_benchmark": "fill:83/ipv6:20/(hit:90|tracker:1|iter)",
+}
 
 
 @pytest.mark.parametrize("name", sorted(path.stem for path in (REPOSITORY / "bench").glob("*_benchmark.cpp")))

@@ -195,6 +195,11 @@ def test_probes_alone_catch_an_incomplete_table(tmp_path: Path) -> None:
     assert {node["state"] for node in report["nodes"]} == {"ready"}
 
 
+def test_added_delay_includes_the_packets_that_waited_at_a_paused_filter(tmp_path: Path) -> None:
+    fault = '[[fault]]\nkind = "pause"\nat = "1s"\nnodes = "filter-1"\nduration = "400ms"\n'
+    assert run_lab(tmp_path, QUIET_SCENARIO + fault)["added_delay_ms"]["max"] > 300
+
+
 def test_unmet_expectation_fails_the_run_and_keeps_the_logs(tmp_path: Path) -> None:
     report = run_lab(tmp_path, QUIET_SCENARIO + "[expect]\nfilter_count = 3\n", expected_outcome="failed")
     assert report["unmet_expectations"] == ["filter_count is 2; expected at least 3"]
