@@ -63,10 +63,12 @@ bool Filter::try_hold_fragment(ByteView datagram, const PacketState& packet, con
              packet.destination_port, packet.protocol};
   }
   fragment_groups_.clear();
-  state_.fragment_buffer.add_fragment(read_fragment_header(packet), is_held ? datagram : ByteView(), first,
-                                      context.next_hop, context.now, fragment_groups_);
+  const bool is_accepted =
+      state_.fragment_buffer.add_fragment(read_fragment_header(packet), is_held ? datagram : ByteView(), first,
+                                          context.next_hop, context.now, fragment_groups_);
   append_groups(fragment_groups_, context);
-  return is_held;
+  if (is_held && !is_accepted) set_verdict(packet, {Reason::kUnrelatedFragment});
+  return is_held && is_accepted;
 }
 
 void Filter::append_packet(ByteView datagram, const PacketState& packet, Verdict verdict) {

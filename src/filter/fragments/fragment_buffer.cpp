@@ -18,8 +18,15 @@ constexpr size_t kFragmentOverhead = 96;
 
 /// Notices per second: of one source at one filter, and of the site for each FragmentBuffer::Part.
 constexpr uint64_t kSourceNoticeRate = 50'000;
-constexpr std::array<uint64_t, 4> kSiteNoticeRates{1, 50'000, 500'000, 2'000'000};
-constexpr BucketTime kNoticeBurst = kBucketSecond / 4;
+constexpr std::array<uint64_t, 4> kSiteNoticeRates{1, 50'000, 250'000, 1'000'000};
+
+/// A datagram that stays incomplete costs a worker ten times as much as a refused fragment. So these limit the new
+/// datagrams per second in each part, except for a known source with under kFreeDatagramCount incomplete ones.
+constexpr uint64_t kDatagramRate = 50'000;
+constexpr uint64_t kServerDatagramRate = 20'000;
+constexpr size_t kFreeDatagramCount = 8;
+
+constexpr BucketTime kBurst = kBucketSecond / 4;
 constexpr size_t kQueuedNoticeCountMax = size_t{1} << 16;
 
 template <typename Tag>
@@ -28,6 +35,17 @@ using ListHook = boost::intrusive::list_base_hook<boost::intrusive::tag<Tag>,
 struct ByPart;
 struct BySource;
 struct ByChange;
+struct Source;
+
+/// A fragment that this filter has received, or that `holder` has reported.
+struct Arrival {
+  FragmentHeader header;
+  uint64_t pair_hash = 0;
+  ByteView frame;
+  std::optional<FirstFragment> first;
+  Endpoint next_hop;
+  std::optional<NodeId> holder;
+};
 
 struct HeldFragment {
   FragmentRange range;
@@ -70,6 +88,7 @@ struct Datagram : ListHook<ByPart>, ListHook<BySource>, ListHook<ByChange> {
   DatagramKey key;
   uint64_t hash = 0;
   uint64_t pair_hash = 0;
+  Source* source = nullptr;
   Endpoint next_hop;  ///< For the router that sent its latest fragment.
   Instant expiry;
   size_t size = 0;
@@ -93,6 +112,8 @@ struct DatagramQueue {
 /// A remote address and a server.
 struct Source : DatagramQueue<BySource> {
   TokenBucket notice_budget{};
+  size_t datagram_count = 0;
+  bool has_passed_first_fragment = false;
 };
 
 }  // namespace
@@ -102,29 +123,29 @@ class FragmentBuffer::Shard {
  public:
   explicit Shard(FragmentBuffer& buffer) : buffer_(buffer) {}
 
-  void add_fragment(const FragmentHeader& header, uint64_t pair_hash, HeldFragment fragment,
-                    const std::optional<FirstFragment>& first, const Endpoint& next_hop, Instant now,
-                    std::vector<FragmentGroup>& groups) {
+  bool add_fragment(const Arrival& arrival, Instant now, std::vector<FragmentGroup>& groups) {
     const std::scoped_lock lock(mutex_);
-    Datagram& datagram = find_or_insert_datagram(header.key, pair_hash, now);
-    datagram.is_split = datagram.is_split || fragment.holder;
-    if (!fragment.holder) datagram.next_hop = next_hop;
-    if (HeldFragment* slot = datagram.try_insert_range(header.range)) {
-      add_size(datagram, kFragmentOverhead + fragment.frame.size());
-      *slot = std::move(fragment);
-      if (first) datagram.first = first;
-    } else if (!fragment.frame.empty()) {
-      groups.push_back({.key = header.key, .next_hop = next_hop});
-      groups.back().frames.push_back(std::move(fragment.frame));
-    }
-    if (datagram.part == kUnknownAddress && datagram.has_first_fragment())
+    Datagram* const found = find_or_insert_datagram(arrival, now);
+    HeldFragment* const fragment = found != nullptr ? found->try_insert_range(arrival.header.range) : nullptr;
+    if (fragment == nullptr) return false;
+    Datagram& datagram = *found;
+    fragment->frame.assign(arrival.frame.begin(), arrival.frame.end());
+    fragment->holder = arrival.holder;
+    add_size(datagram, kFragmentOverhead + arrival.frame.size());
+    datagram.is_split = datagram.is_split || arrival.holder;
+    if (!arrival.holder) datagram.next_hop = arrival.next_hop;
+    if (arrival.first) datagram.first = arrival.first;
+    if (datagram.part == kUnknownAddress && datagram.has_first_fragment()) {
       set_part(datagram, kPassedFirstFragment, now);
+      datagram.source->has_passed_first_fragment = true;
+    }
     mark_changed(datagram);
     if (datagram.first && datagram.is_complete()) {
       take_group(datagram, Outcome::kUndecided, groups);
       if (!datagram.is_split) erase_datagram(datagram, groups);  // Otherwise a sweep must report its last fragments.
     }
-    evict_datagrams(pair_hash, groups);
+    evict_datagrams(arrival.pair_hash, groups);
+    return true;
   }
 
   void release_fragment(const FragmentHeader& header, uint64_t pair_hash, std::vector<FragmentGroup>& groups) {
@@ -172,21 +193,40 @@ class FragmentBuffer::Shard {
     if (!datagram.ListHook<ByChange>::is_linked()) changed_datagrams_.push_back(datagram);
   }
 
-  Datagram& find_or_insert_datagram(const DatagramKey& key, uint64_t pair_hash, Instant now) {
-    const uint64_t hash = hash_datagram(key, pair_hash);
-    const auto [position, is_new] = datagrams_.try_emplace(hash);
-    Datagram& datagram = position->second;
-    if (!is_new) return datagram;
-    if (datagrams_.size() == 1) buffer_.used_shard_count_.fetch_add(1, std::memory_order_relaxed);
-    datagram.key = key;
-    datagram.hash = hash;
-    datagram.pair_hash = pair_hash;
-    sources_[pair_hash].datagrams.push_back(datagram);
-    const PairLevel level = buffer_.address_index_.find(pair_hash);
+  /// Returns null if the datagram is new and exceeds the budgets.
+  Datagram* find_or_insert_datagram(const Arrival& arrival, Instant now) {
+    const uint64_t hash = hash_datagram(arrival.header.key, arrival.pair_hash);
+    if (const auto position = datagrams_.find(hash); position != datagrams_.end()) return &position->second;
+    const PairLevel level = buffer_.address_index_.find(arrival.pair_hash);
     const Part session_part = level == PairLevel::kWeak ? kWeakAddress : kStrongAddress;
-    set_part(datagram, level == PairLevel::kNone ? kUnknownAddress : session_part, now);
+    const Part part = level == PairLevel::kNone ? kUnknownAddress : session_part;
+    if (arrival.header.range.size == 0 || !try_charge_datagram(arrival, part, to_bucket_time(now))) return nullptr;
+    if (datagrams_.empty()) buffer_.used_shard_count_.fetch_add(1, std::memory_order_relaxed);
+    Datagram& datagram = datagrams_[hash];
+    datagram.key = arrival.header.key;
+    datagram.hash = hash;
+    datagram.pair_hash = arrival.pair_hash;
+    datagram.source = &sources_[arrival.pair_hash];
+    datagram.source->datagrams.push_back(datagram);
+    ++datagram.source->datagram_count;
+    set_part(datagram, part, now);
     add_size(datagram, kDatagramOverhead);
-    return datagram;
+    return &datagram;
+  }
+
+  bool try_charge_datagram(const Arrival& arrival, Part part, BucketTime now) {
+    if (part == kUnknownAddress && arrival.header.range.offset == 0) return true;  // Admission has charged it.
+    const auto source = sources_.find(arrival.pair_hash);
+    const bool is_new_source = source == sources_.end();
+    const bool is_known = part != kUnknownAddress || (!is_new_source && source->second.has_passed_first_fragment);
+    if (is_known && (is_new_source || source->second.datagram_count < kFreeDatagramCount)) return true;
+    Budgets& budgets = buffer_.budgets_.at(part);
+    const Address& server = arrival.header.key.destination;
+    TokenBucket& server_budget = budgets.by_server.at(buffer_.hash_(server) % budgets.by_server.size());
+    // A server without a flood has no debt, and keeps its tokens while floods at others take the total.
+    const BucketTime tolerance = server_budget.get_debt(now) == 0 ? 2 * kBurst : kBurst;
+    return server_budget.try_take(now, compute_cost(kServerDatagramRate, 1), kBurst) &&
+           budgets.all_servers.try_take(now, compute_cost(kDatagramRate, 1), tolerance);
   }
 
   void set_part(Datagram& datagram, Part part, Instant now) {
@@ -201,7 +241,7 @@ class FragmentBuffer::Shard {
   void add_size(Datagram& datagram, size_t size) {
     datagram.size += size;
     parts_.at(datagram.part).size += size;
-    sources_[datagram.pair_hash].size += size;
+    datagram.source->size += size;
   }
 
   /// Moves the fragments that no group has counted to a new one.
@@ -223,12 +263,12 @@ class FragmentBuffer::Shard {
 
   void report_fragments(Datagram& datagram, BucketTime now, uint32_t filters_in_use,
                         std::vector<AddressedNotice>& notices) {
-    TokenBucket& source_budget = sources_[datagram.pair_hash].notice_budget;
-    TokenBucket& site_budget = buffer_.notice_budgets_.at(datagram.part);
+    TokenBucket& source_budget = datagram.source->notice_budget;
+    TokenBucket& site_budget = buffer_.budgets_.at(datagram.part).notices;
     for (HeldFragment& fragment : datagram.fragments) {
       if (fragment.is_reported || fragment.holder) continue;
-      if (!source_budget.try_take(now, compute_cost(kSourceNoticeRate, 1), kNoticeBurst) ||
-          !site_budget.try_take(now, compute_cost(kSiteNoticeRates.at(datagram.part), filters_in_use), kNoticeBurst)) {
+      if (!source_budget.try_take(now, compute_cost(kSourceNoticeRate, 1), kBurst) ||
+          !site_budget.try_take(now, compute_cost(kSiteNoticeRates.at(datagram.part), filters_in_use), kBurst)) {
         return;
       }
       notices.push_back({{{datagram.key, fragment.range}}});
@@ -239,10 +279,11 @@ class FragmentBuffer::Shard {
   void erase_datagram(Datagram& datagram, std::vector<FragmentGroup>& groups) {
     take_group(datagram, Outcome::kDiscarded, groups);
     parts_.at(datagram.part).size -= datagram.size;
-    const auto source = sources_.find(datagram.pair_hash);
-    source->second.size -= datagram.size;
+    Source& source = *datagram.source;
+    const uint64_t pair_hash = datagram.pair_hash;
+    source.size -= datagram.size;
     datagrams_.erase(uint64_t{datagram.hash});
-    if (source->second.size == 0) sources_.erase(source);
+    if (--source.datagram_count == 0) sources_.erase(pair_hash);
     if (datagrams_.empty()) buffer_.used_shard_count_.fetch_sub(1, std::memory_order_relaxed);
   }
 
@@ -276,14 +317,12 @@ FragmentBuffer::FragmentBuffer(const AddressIndex& address_index, const KeyedHas
 
 FragmentBuffer::~FragmentBuffer() = default;
 
-void FragmentBuffer::add_fragment(const FragmentHeader& header, ByteView frame,
+bool FragmentBuffer::add_fragment(const FragmentHeader& header, ByteView frame,
                                   const std::optional<FirstFragment>& first, const Endpoint& next_hop, Instant now,
                                   std::vector<FragmentGroup>& groups) {
   const uint64_t pair_hash = address_index_.hash_pair(header.key.source, header.key.destination);
   address_index_.prefetch(pair_hash);
-  shards_.at(pair_hash % kShardCount)
-      ->add_fragment(header, pair_hash, {header.range, Bytes(frame.begin(), frame.end())}, first, next_hop, now,
-                     groups);
+  return shards_.at(pair_hash % kShardCount)->add_fragment({header, pair_hash, frame, first, next_hop}, now, groups);
 }
 
 void FragmentBuffer::sweep_datagrams(Instant now, uint32_t filters_in_use, std::vector<FragmentGroup>& groups) {
@@ -295,8 +334,7 @@ void FragmentBuffer::sweep_datagrams(Instant now, uint32_t filters_in_use, std::
     if (notice.is_release) {
       shard.release_fragment(notice.header, pair_hash, groups);
     } else {
-      shard.add_fragment(notice.header, pair_hash, {notice.header.range, {}, notice.filter}, std::nullopt, {}, now,
-                         groups);
+      shard.add_fragment({.header = notice.header, .pair_hash = pair_hash, .holder = notice.filter}, now, groups);
     }
   }
   std::vector<AddressedNotice> notices;

@@ -78,8 +78,8 @@ class FragmentBuffer {
   ~FragmentBuffer();
 
   /// Copies `frame`, which is empty for a fragment that has been forwarded already. A first fragment needs `first`.
-  /// Appends the fragments that leave the buffer to `groups`.
-  void add_fragment(const FragmentHeader& header, ByteView frame, const std::optional<FirstFragment>& first,
+  /// Appends the fragments that leave the buffer to `groups`. Returns false if it refuses the fragment.
+  bool add_fragment(const FragmentHeader& header, ByteView frame, const std::optional<FirstFragment>& first,
                     const Endpoint& next_hop, Instant now, std::vector<FragmentGroup>& groups);
   /// Applies the received notices and kTimeout, and queues this filter's notices. It does nothing within
   /// kSweepInterval of the previous sweep.
@@ -100,8 +100,15 @@ class FragmentBuffer {
  private:
   static constexpr size_t kShardCount = 8;
 
-  /// The parts of the buffer. A flood in one takes neither the memory nor the notices of another.
+  /// The parts of the buffer. A flood in one takes neither the memory nor the budgets of another.
   enum Part : uint8_t { kUnknownAddress, kPassedFirstFragment, kWeakAddress, kStrongAddress, kPartCount };
+
+  struct Budgets {
+    TokenBucket notices;
+    // For new datagrams.
+    TokenBucket all_servers;
+    std::array<TokenBucket, 1024> by_server;
+  };
 
   class Shard;
 
@@ -120,7 +127,7 @@ class FragmentBuffer {
   const AddressIndex& address_index_;
   KeyedHash hash_;
   std::array<std::unique_ptr<Shard>, kShardCount> shards_;
-  std::array<TokenBucket, kPartCount> notice_budgets_{};
+  std::array<Budgets, kPartCount> budgets_{};
   NoticeQueue inbox_;
   NoticeQueue outbox_;
   std::atomic<size_t> used_shard_count_ = 0;

@@ -16,6 +16,7 @@ void FragmentExchange::send_reports(const soft_state::Context& context) {
   // The report to all filters comes first, so a release follows the notices that were queued before it.
   std::map<std::optional<NodeId>, soft_state::FragmentReport> reports;
   for (const AddressedNotice& notice : buffer_.take_queued_notices()) reports[notice.filter].notices.push_back(notice);
+  is_streaming_ = !reports.empty();
   if (context.now >= next_heartbeat_time_) {
     next_heartbeat_time_ = context.now + kHeartbeatInterval;
     reports.try_emplace(std::nullopt);

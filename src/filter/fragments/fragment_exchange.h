@@ -20,6 +20,8 @@ class FragmentExchange {
 
   void handle_report(NodeId source, const soft_state::FragmentReport& report, Instant now);
   void send_reports(const soft_state::Context& context);
+  /// Returns whether the last send_reports had notices.
+  bool is_streaming() const { return is_streaming_; }
 
  private:
   void detect_silent_filter(const soft_state::Context& context);
@@ -29,6 +31,7 @@ class FragmentExchange {
   std::array<Instant, kNodeCountMax> report_times_{};
   Instant next_heartbeat_time_ = Instant::min();
   Instant silent_until_ = Instant::min();
+  bool is_streaming_ = false;
 };
 
 }  // namespace seawall::filter

@@ -39,7 +39,7 @@ class FilterSoftState final : public SoftStateHandler {
   void handle_disconnection(NodeId node) override { announcer_.handle_disconnection(node); }
   Duration send_pending(const soft_state::Context& context) override;
   bool is_streaming(Instant now) const override {
-    return handover_log_.is_streaming(now) || now < answer_time_ + kPollInterval;
+    return handover_log_.is_streaming(now) || now < answer_time_ + kPollInterval || fragment_exchange_.is_streaming();
   }
   bool is_loading() const override { return is_loading_; }
 

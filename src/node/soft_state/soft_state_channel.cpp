@@ -69,6 +69,7 @@ void SoftStateChannel::update_context(const WorkerState& state) {
     (node.role == Role::kFilter ? context_.other_filters : context_.other_trackers).set(node.id, node.id != local_id_);
     if (node.id == local_id_) is_filter_ = node.role == Role::kFilter;
   }
+  context_.used_filters = state.lease.used_filters;
   context_.filters_in_use = state.lease.filters_in_use;
   context_.usable_tracker_count = std::max<uint32_t>(state.lease.usable_trackers.count(), 1);
   router_count_ = state.lease.router_count;

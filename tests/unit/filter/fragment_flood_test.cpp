@@ -77,11 +77,45 @@ TEST_P(FragmentFloodTest, ReorderedFirstDatagramsOfJoinsPassAndLeaveNothingIncom
   EXPECT_EQ(site.count_incomplete_datagrams(), 0);
 }
 
-TEST_P(FragmentFloodTest, FloodThatOverflowsTheBufferCostsASessionNothingAndCausesNoNotices) {
+TEST_P(FragmentFloodTest, FloodThatOverflowsTheBufferCostsASessionNothing) {
+  site.add_session(kFlow);
+  const auto send_fragment = [&](uint32_t number) {
+    PacketSpec flood = make_udp(make_spoofed_address(number), 1024);
+    flood.destination.low += number % 8;
+    site.send_fragment(build_fragments(flood, 1, 2, 8000)[1], last_filter);
+  };
+  EXPECT_EQ(count_lost_datagrams(1s, 400, send_fragment), 0);
+  EXPECT_GT(site.counts[Reason::kUnrelatedFragment], 40'000 - FragmentBuffer::kSizeMax / 8000);
+  EXPECT_EQ(site.count_incomplete_datagrams(), 0);
+}
+
+TEST_P(FragmentFloodTest, FloodAboveTheRateOfNewDatagramsLeavesRetransmissionsAndOtherServers) {
+  const auto run_flood = [&](Duration duration) {
+    for (int step = 0; step < duration / 5us; ++step, site.advance_time(5us)) {
+      send_later_fragment(make_spoofed_address(flood_number++), 1);
+    }
+  };
+  run_flood(100ms);
+  for (uint32_t number = 0; number < 20; ++number) {
+    const PacketSpec join = make_udp(make_spoofed_address(1'000'000 + number), 5000);
+    PacketSpec other_join = make_udp(make_spoofed_address(2'000'000 + number), 5000);
+    other_join.destination.low += 1;
+    site.send_fragments(build_fragments(other_join, 1), true);
+    site.send_fragments(build_fragments(join, 1), true);
+    run_flood(10ms);
+    EXPECT_EQ(site.count_complete_datagrams(other_join.source), 1) << "at a server without a flood";
+    site.send_fragments(build_fragments(join, 2), true);
+    run_flood(10ms);
+    EXPECT_EQ(site.count_complete_datagrams(join.source), 1) << number;
+  }
+  EXPECT_EQ(site.count_incomplete_datagrams(), 0);
+}
+
+TEST_P(FragmentFloodTest, FloodOfLaterFragmentsCostsASessionNothingAndCausesNoNotices) {
   site.add_session(kFlow);
   const auto send_fragment = [&](uint32_t number) { send_later_fragment(make_spoofed_address(number), 1); };
   EXPECT_EQ(count_lost_datagrams(30ms, 60'000, send_fragment), 0);
-  EXPECT_GT(site.counts[Reason::kUnrelatedFragment], 180'000 - FragmentBuffer::kSizeMax / 1232);
+  EXPECT_GT(site.counts[Reason::kUnrelatedFragment], 170'000);
   EXPECT_LT(site.notice_count, 20);
   EXPECT_EQ(site.count_incomplete_datagrams(), 0);
 }
@@ -169,7 +203,7 @@ TEST(SplitFragments, OfAPlayerOutrankAFloodFromOtherAddressesWithSessionsBesideA
       if (number >= 60'000 && number % 1500 == 0) site.send_fragments(build_fragments(kFlow, number / 1500, 2));
     }
     EXPECT_EQ(site.count_complete_datagrams(kPlayer), 60);
-    EXPECT_GT(site.counts[Reason::kFragmentBudget], 125'000);
+    EXPECT_LT(site.counts[Reason::kFragment], 4 * 5000);
   }
 }
 
