@@ -56,7 +56,7 @@ std::span<const Verdict> Filter::classify_batch(std::span<const ByteView> datagr
     cap_sessions(rules);
     check_addresses(rules);
     apply_block_rules(rules, misses_, miss_count_);
-    apply_rules(rules, context.filters_in_use);
+    apply_rules(rules, context.filters_in_use, FlowCache::to_time(context.now));
     if (const RefusalCache* cache = admission_.find_refusal_cache()) refuse_first_attempts(*cache, context.now);
     admit_packets(rules);
   }
@@ -239,7 +239,7 @@ void Filter::cap_sessions(const rules::RuleSet& rules) {
   miss_count_ = kept_end - misses_.data();
 }
 
-[[gnu::flatten]] void Filter::apply_rules(const rules::RuleSet& rules, uint32_t filters_in_use) {
+[[gnu::flatten]] void Filter::apply_rules(const rules::RuleSet& rules, uint32_t filters_in_use, FlowCache::Time now) {
   PerPacket<rules::Screening> screenings;
   rules.screen_for_rules({misses_.data(), miss_count_}, screenings.data());
   // Packets that match a rule and packets that match none alternate unpredictably too.
@@ -274,6 +274,18 @@ void Filter::cap_sessions(const rules::RuleSet& rules) {
       set_verdict(*matched[position], apply_mode(verdict, get_state(*matched[position]).prefix));
     }
     rule_counters_.count_match(verdict.rule_index, position - first_position);
+  }
+  if (!state_.contacted_pairs.is_empty(now)) exempt_expected_replies({matched.data(), matched_count}, now);
+}
+
+[[gnu::noinline]] void Filter::exempt_expected_replies(std::span<const Packet* const> packets, FlowCache::Time now) {
+  const EntryPrefilter prefilter = state_.hint_prefilter;  // A copy, which the store below cannot alias.
+  for (const Packet* packet : packets) {
+    const PacketState& state = get_state(*packet);
+    if (prefilter.may_contain(state.flow_hash, now) && verdicts_[state.index].reason == Reason::kDenyRule &&
+        packet->has_ports() && state_.flow_cache.locate_flow(state.flow_hash).expects_reply(now)) [[unlikely]] {
+      misses_[miss_count_++] = packet;
+    }
   }
 }
 

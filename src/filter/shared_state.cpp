@@ -59,6 +59,10 @@ void SharedState::add_hints(std::span<const Hint> hints, Instant now) {
     } else if (hint.kind != HintKind::kFirstFragment) {
       insert_entry(hash_flow(hint.key), make_entry(hint, address_index), FlowCache::to_time(now));
     }
+    if (hint.kind == HintKind::kExpectedReply) {
+      contacted_pairs.insert_pair(address_index.hash_pair(hint.key.remote, hint.key.server), FlowCache::to_time(now),
+                                  0);
+    }
   }
 }
 

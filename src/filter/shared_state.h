@@ -69,6 +69,13 @@ struct SharedState {
   /// Gives rank 1 to the flow's next SYN, or to one from another port of its address: a NAT may delete its mapping
   /// when the RST passes. Returns false if the address has no use for further answers, so other filters need no hint.
   bool record_challenge_answer(const SessionKey& key, FlowCache::Time now);
+  /// An address that the server has recently contacted counts like one with a weak session, so that a reply which is
+  /// faster than its hint goes before a flood.
+  PairLevel find_pair_level(uint64_t pair_hash, FlowCache::Time now) const {
+    const PairLevel level = address_index.find(pair_hash);
+    if (level != PairLevel::kNone || contacted_pairs.is_empty(now)) return level;
+    return contacted_pairs.find_value(pair_hash, now) ? PairLevel::kWeak : PairLevel::kNone;
+  }
   /// Returns 0 unless `packet` is a SYN.
   uint32_t count_unused_answers(const Packet& packet, FlowCache::Time now) const {
     if (unused_answers.is_empty(now) || !is_initial_syn(packet)) return 0;
@@ -85,6 +92,7 @@ struct SharedState {
     site_limits.prefault_memory();
     rate_meter.prefault_memory();
     unused_answers.prefault_memory();
+    contacted_pairs.prefault_memory();
   }
 
   SiteBudgets site_budgets;
@@ -109,6 +117,8 @@ struct SharedState {
   FragmentBuffer fragment_buffer{address_index, flow_hash};
   /// The number of TCP challenges that an address has answered, less its SYNs that this filter has admitted since.
   PairCache unused_answers{size_t{1} << 15, FlowCache::kRetryAgeMax};
+  /// The address pairs of the hints of expected replies.
+  PairCache contacted_pairs{size_t{1} << 15, FlowCache::to_time(std::chrono::minutes(15))};
 };
 
 /// The cluster state under which one batch of packets is classified.

@@ -16,7 +16,7 @@ enum class HintKind : uint8_t {
   kActiveFlow = 1,       ///< A tracker confirmed the flow, but it has no session.
   kProvisionalFlow = 2,  ///< Another filter admitted the flow, and routers may move it here.
   kChallengeAnswer = 3,  ///< The flow answered another filter's challenge.
-  kFirstFragment = 4,    ///< Only filters of release 0.1.0 send it, and it is ignored.
+  kFirstFragment = 4,    ///< Only filters of commit 6a3d1eb send it, and it is ignored.
 };
 
 /// Tells a filter to forward a flow that has no session, within a budget. Hints are soft state: they are outside the

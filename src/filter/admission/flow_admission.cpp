@@ -263,7 +263,7 @@ void FlowAdmission::cache_refusal(const Candidate& candidate) {
 bool FlowAdmission::try_restrict_reflector_flow(Candidate& candidate) {
   charger_.add_load(candidate, /*is_repetition=*/true);
   if (!charger_.update_rate_latch(candidate) ||
-      state_.address_index.find(hash_pair(*candidate.packet)) != PairLevel::kNone) {
+      state_.find_pair_level(hash_pair(*candidate.packet), cache_time_) != PairLevel::kNone) {
     return false;
   }
   candidate.reason = admit_with_rank(candidate, Rank::kInvalid);
@@ -326,6 +326,7 @@ bool FlowAdmission::try_charge_renewal(const Address& source) {
 [[gnu::noinline]] void FlowAdmission::look_up_sources() {
   const std::span look_ups(look_ups_.data(), std::exchange(look_up_count_, 0));
   const AddressIndex& index = state_.address_index;
+  const bool has_contacted_pairs = !state_.contacted_pairs.is_empty(cache_time_);
   for (SourceLookUp& look_up : look_ups) {
     const Packet& packet = *look_up.candidate->packet;
     look_up.pair_hash = hash_pair(packet);
@@ -335,6 +336,7 @@ bool FlowAdmission::try_charge_renewal(const Address& source) {
   for (const SourceLookUp& look_up : look_ups) {
     index.prefetch(look_up.pair_hash);
     index.prefetch(look_up.remote_hash);
+    if (has_contacted_pairs) state_.contacted_pairs.prefetch(look_up.pair_hash);
     state_.allowances.prefetch(look_up.allowance_hash);
   }
   for (const SourceLookUp& look_up : look_ups) {
@@ -347,10 +349,15 @@ bool FlowAdmission::try_charge_renewal(const Address& source) {
 
 Reason FlowAdmission::admit_by_evidence(const SourceLookUp& look_up) {
   Candidate& candidate = *look_up.candidate;
-  const PairLevel level = state_.address_index.find(look_up.pair_hash);
+  const PairLevel level = state_.find_pair_level(look_up.pair_hash, cache_time_);
   const bool has_answered = look_up.evidence == Evidence::kAnsweredChallenge;
+  // A keepalive comes long after its connection's session has expired, and is no timely retry.
+  const bool may_be_keepalive = (candidate.traffic_class == TrafficClass::kOutOfState ||
+                                 candidate.traffic_class == TrafficClass::kOutOfStateReply) &&
+                                state_.address_index.had_tcp_session(look_up.pair_hash);
   Rank rank = Rank::kFirstAttempt;
-  if (has_answered || level >= PairLevel::kStrong || state_.count_unused_answers(*candidate.packet, cache_time_) != 0) {
+  if (has_answered || may_be_keepalive || level >= PairLevel::kStrong ||
+      state_.count_unused_answers(*candidate.packet, cache_time_) != 0) {
     rank = Rank::kVerified;
   } else if (level == PairLevel::kWeak) {
     rank = Rank::kKnownAddress;

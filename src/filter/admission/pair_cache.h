@@ -44,6 +44,7 @@ class PairCache {
     return std::nullopt;
   }
 
+  void prefetch(uint64_t pair_hash) const { prefetch_memory(&lines_[reduce_to_range(pair_hash, lines_.size())]); }
   void prefault_memory() const { lines_.prefault(); }
 
  private:

@@ -9,7 +9,7 @@ void add_hint(TestFilter& test, const PacketSpec& packet, HintKind kind) {
   test.state.add_hints(std::array{Hint{TestFilter::make_key(packet), kind}}, test.context.now);
 }
 
-TEST(ExpectedReply, PassesAtAnyPortForFiveSecondsUnlessARuleDeniesIt) {
+TEST(ExpectedReply, PassesAtAnyPortForFiveSecondsDespiteADenyRuleButNotABlockRule) {
   for (const PacketSpec& reply : {make_udp(kPlayer, 123, kServer, 123), make_udp(kPlayer, 53, kServer, 40000),
                                   make_tcp(kPlayer, 443, kTcpSyn | kTcpAck, kServer, 20000)}) {
     const std::string limits = "[limits.default]\nreply_packets_per_second = 0\nsyn_ack_packets_per_second = 0";
@@ -19,10 +19,41 @@ TEST(ExpectedReply, PassesAtAnyPortForFiveSecondsUnlessARuleDeniesIt) {
     test.context.now += 5s;
     EXPECT_EQ(test.get_reason(reply), Reason::kExpectedReply);
     test.push_rules("[[rule]]\naction = 'deny'\nsource = '198.51.100.1'");
+    EXPECT_EQ(test.get_reason(reply), Reason::kExpectedReply);
+    EXPECT_EQ(test.get_reason(make_udp(kPlayer, 5000)), Reason::kDenyRule) << "another flow of the address";
+    test.push_rules("[[rule]]\naction = 'block'\nsource = '198.51.100.1'");
+    EXPECT_EQ(test.get_reason(reply), Reason::kBlockRule);
+    test.context.now += 250ms;
+    test.push_rules("[[rule]]\naction = 'deny'\nsource = '198.51.100.1'");
     EXPECT_EQ(test.get_reason(reply), Reason::kDenyRule);
     test.push_rules(limits);
-    test.context.now += 250ms;
     EXPECT_FALSE(test.is_forwarded(reply));
+  }
+}
+
+TEST(ExpectedReply, OfARecentlyContactedAddressGoesBeforeAFloodWithoutItsHint) {
+  for (const uint16_t server_port : {kGamePort, uint16_t{40000}}) {
+    TestFilter test;
+    add_hint(test, make_udp(kPlayer, 53, kServer, 50000), HintKind::kExpectedReply);
+    const auto is_forwarded_in_flood = [&] {
+      test.send_traffic(50'000, 2s, [&](uint32_t number) {
+        return make_udp(make_spoofed_address(number), 53, kServer, server_port);
+      });
+      return test.is_forwarded(make_udp(kPlayer, 53, kServer, server_port));
+    };
+    test.context.now += 14min;
+    EXPECT_TRUE(is_forwarded_in_flood()) << server_port;
+    test.context.now += 2min;
+    EXPECT_FALSE(is_forwarded_in_flood()) << server_port;
+  }
+}
+
+TEST(OtherHints, DoNotOverrideADenyRule) {
+  TestFilter test("[[rule]]\naction = 'deny'\nsource = '198.51.100.1'");
+  add_hint(test, make_udp(kPlayer, 53), HintKind::kExpectedReply);
+  for (const HintKind kind : {HintKind::kProvisionalFlow, HintKind::kActiveFlow}) {
+    add_hint(test, make_udp(kPlayer, 5000), kind);
+    EXPECT_EQ(test.get_reason(make_udp(kPlayer, 5000)), Reason::kDenyRule);
   }
 }
 

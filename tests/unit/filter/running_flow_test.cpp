@@ -1,7 +1,5 @@
 // Flows that are past their handshake and have neither a session nor a hint.
 
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/filter/test_filter.h"
 
 namespace seawall::filter {
@@ -83,13 +81,33 @@ TEST(RunningTcp, RepeatingFloodReachesNoClosedLowPort) {
   EXPECT_EQ(test.send_traffic(10'000, 10s, make_flood_packet)[Reason::kClosedPort], 100'000);
 }
 
-TEST(KnownRunningTcpIssues, RemoteResumesAConnectionAtAClosedLowPort) {
+// A documented limit: once the session has expired, such a segment equals one of that flood.
+TEST(RunningTcp, RemoteResumesAConnectionAtAClosedLowPortOnlyAfterTheServerHasSent) {
   TestFilter test;
   PacketSpec segment = make_data_segment(kPlayer);
   segment.destination_port = 20000;
   const auto get_retransmission = [&](uint32_t) { return segment; };
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(test.send_traffic(1, 5s, get_retransmission)[Reason::kClosedPort], 5),
-                          "kClosedPort");
+  EXPECT_EQ(test.send_traffic(1, 5s, get_retransmission)[Reason::kClosedPort], 5);
+  test.state.add_hints(std::array{Hint{TestFilter::make_key(segment), HintKind::kExpectedReply}}, test.context.now);
+  EXPECT_EQ(test.get_reason(segment), Reason::kExpectedReply);
+}
+
+TEST(RunningTcp, KeepaliveAfterTwoIdleHoursGoesBeforeAFlood) {
+  for (const uint16_t server_port : {kGamePort, uint16_t{40000}}) {
+    TestFilter test;
+    const PacketSpec keepalive = make_tcp(kPlayer, 3306, kTcpAck, kServer, server_port);
+    test.add_session(keepalive);
+    ExpiryClock clock{Tick{1100 + 4 * 7200}};
+    clock.horizons.fill(clock.tick);
+    test.table.set_clock(clock);
+    const auto make_flood_packet = [&](uint32_t number) {
+      return make_tcp(make_spoofed_address(number), 1024, kTcpAck, kServer, server_port);
+    };
+    for (int probe = 0; probe < 3; ++probe, test.context.now += 75s) {
+      test.send_traffic(50'000, 1002ms, make_flood_packet);
+      EXPECT_EQ(test.get_reason(keepalive), Reason::kOutOfState) << server_port;
+    }
+  }
 }
 
 TEST(RunningUdp, EndsWhenAPushAdmitsNoFlows) {

@@ -1,0 +1,41 @@
+# A server's own flows
+
+## Problem
+
+Trackers guessed from ports and payloads whether an outbound packet was a request: an unlisted port, a wide range towards a reflector
+port, or a DNS header from a narrow range. A heartbeat from a game port was none of them, so its reply was lost in a flood. An echo of a
+spoofed DNS query was one, so it made a hint. `deny` rules dropped the replies to a server's own connections. And the primary rationed the
+sessions of port 53, which cost lasting flows theirs.
+
+## Choice
+
+The flow's owner sees both directions, and keeps two bits: which side sent first. An answer's summary can overtake that of its cause, so
+the owner waits 6 ms before it believes the server. Without the wait, about every second answer to a flood would make a hint whenever the
+directions reach different trackers.
+
+Packets from closed ports and SYNs still make their hint at the receiving tracker. No service sends them as answers, their hint is 7 ms
+faster, and an owner that runs 6a3d1eb would make none.
+
+## What the order cannot decide
+
+A resolver that answers within the wait looks like a client whose packet was overtaken. So the order is no basis for refusing a session at
+an open port: a player would lose it. Look-ups are told by the remote's port instead, and need a third reply. A first version applied that
+to all ports below 1024, and delayed clients that a NAT maps there.
+
+Look-ups used to make their resolver a known address through their sessions. The hint does that now, for 15 minutes.
+
+At a closed ephemeral port, the order of arrival decides without a wait. An error towards the remote costs only the session, because hints
+continue while the server sends.
+
+## Idle connections
+
+The first keepalive comes after 2 hours, and a TCP session expires after 15 minutes.
+
+| Option | Result |
+|---|---|
+| A default timeout of over 2 hours, or class `long` at closed ports | Nothing ends a session early, so each short connection would hold its slot 8 or 48 times as long |
+| Pass segments at closed low ports from addresses that had a TCP session | Any player could reach those ports, and an expired session would not end |
+| **Remember ended TCP sessions in the address index's spare cells for 4.5 hours, and rank their segments first** | Chosen. It costs no memory. |
+
+A remote's segment at a closed port below 32768 is therefore dropped until the server has sent one. After expiry it is the same input as a
+forged segment.
