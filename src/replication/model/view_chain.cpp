@@ -1,6 +1,5 @@
 #include "replication/model/view_chain.h"
 
-#include <algorithm>
 #include <ranges>
 
 namespace seawall::replication {
@@ -12,12 +11,6 @@ bool ViewChain::contains(const Version& version) const {
     last_index = link.first_index - 1;
   }
   return false;
-}
-
-bool ViewChain::has_view(const View& view) const { return std::ranges::find(links, view, &Link::view) != links.end(); }
-
-bool ViewChain::is_related(const ViewChain& other) const {
-  return std::ranges::any_of(other.links, [this](const Link& link) { return has_view(link.view); });
 }
 
 void ViewChain::extend(const Version& next) {

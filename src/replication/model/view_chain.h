@@ -26,12 +26,6 @@ struct ViewChain {
   [[nodiscard]] bool has_forgotten(const Version& version) const {
     return links.size() >= kLinkCountMax && version.view < links.front().view;
   }
-  [[nodiscard]] bool has_view(const View& view) const;
-  /// Returns true if the chains share a view. Two tables that each began as an empty one share none.
-  [[nodiscard]] bool is_related(const ViewChain& other) const;
-  [[nodiscard]] bool may_descend_from(const ViewChain& other) const {
-    return is_related(other) || has_forgotten(other.tip);
-  }
   void extend(const Version& next);
 };
 

@@ -109,7 +109,7 @@ ChangeLog decode_with_bitmaps(ByteView encoded, uint64_t version, OriginBitmaps&
   Bytes restored_versions;
   if (!decoder.is_at_end()) decoder(bitmaps.restored_version, restored_versions);
   log.restored_versions_by_hash = decode_versions(restored_versions);
-  if (!decoder.is_at_end()) decoder(log.restore_time);
+  if (int64_t restore_time = 0; !decoder.is_at_end()) decoder(restore_time);  // Only commit 6a3d1eb writes it.
   decoder.require_end();
   return log;
 }
@@ -347,7 +347,7 @@ Bytes encode_change_log(const ChangeLog& log, const Spec& spec) {
   });
   return encode_fields(kChangeLogFormatVersion, log, bitmaps.is_edit, log.has_unknown_origins, log.was_copy_pushed,
                        log.renames, log.added_hash_count, log.unrecorded_version, bitmaps.is_set_by_push,
-                       bitmaps.restored_version, encode_versions(log.restored_versions_by_hash), log.restore_time);
+                       bitmaps.restored_version, encode_versions(log.restored_versions_by_hash));
 }
 
 ChangeLog decode_change_log(ByteView encoded, uint64_t version) {

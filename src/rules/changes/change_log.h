@@ -59,8 +59,6 @@ struct ChangeLog {
   uint64_t unrecorded_version = 1;
   /// The Origin::restored_version of each listed hash whose edit a rollback has restored.
   std::map<uint64_t, uint64_t> restored_versions_by_hash;
-  /// Only copied: a node of the previous release orders the sets of its restores by it.
-  int64_t restore_time = 0;
 
   void add_record(ChangeRecord record);
   void add_replaced_item(uint64_t hash, Origin origin);
