@@ -140,7 +140,8 @@ bool ViewChangeInitiator::may_start_from_disks() const {
       std::ranges::any_of(answers_, [](const auto& item) { return item.second.summary.is_survivor(); });
   const NodeCounts with_rules = count_answers([](const Summary& summary) { return summary.disk_rules.version != 0; });
   const Quorums quorums = peers_.get_quorums();
-  return !has_survivor && quorums.intersects_every_activation(with_rules) &&
+  const bool has_table = count_answers([](const Summary& summary) { return summary.stored.is_set(); }).voter_count != 0;
+  return !has_survivor && has_table && quorums.intersects_every_activation(with_rules) &&
          quorums.is_full_recovery_quorum(count_answers([](const Summary&) { return true; }));
 }
 
@@ -277,7 +278,7 @@ ViewPlan ViewChangeInitiator::start_view() {
     if (peers_.is_voter(node) && store_.get_state().roster.find_node(node) != nullptr) {
       plan.joins.push_back({node, summary.incarnation});
     }
-    plan.start.starts_hold |= source_ || summary.was_verified;
+    plan.start.starts_hold |= source_ || summary.was_verified || answer.merged.is_set();
   }
   if (!is_proved_complete_) plan.start.awaited_nodes = find_possible_holders();
   view_.become_primary();

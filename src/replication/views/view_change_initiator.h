@@ -64,7 +64,7 @@ class ViewChangeInitiator {
   /// Returns true if the answers prove that the voters among them hold every commit.
   [[nodiscard]] bool is_proved_complete() const;
   [[nodiscard]] bool have_all_answered() const;
-  /// Returns true if no answering node has survived, and they have the active rule set on disk.
+  /// Returns true if no answering node has survived, and they have a voter's table and the active rule set on disk.
   [[nodiscard]] bool may_start_from_disks() const;
   [[nodiscard]] Quorum classify_quorum() const;
   /// Returns true once a recovery has waited long enough for the nodes that have not answered.

@@ -176,6 +176,23 @@ TEST_F(SiteDataTest, VotersWithRulesButNoImageContinueTheEpochs) {
   EXPECT_GT(cluster.get_node(0).get_status().version.view.epoch, disks.at(0).rules.value().id.view.epoch);
 }
 
+TEST_F(SiteDataTest, VotersWithoutImagesStartNoEmptyTableWhileAFilterIsCutOff) {
+  cluster.options.roster.nodes.push_back({kLastFilter + 1, NodeKind::kFilter, "third-filter"});
+  cluster.options.bootstrap_deadline = Instant::max();
+  cluster.start_all();
+  cluster.options.bootstrap_deadline = Instant::min();
+  ASSERT_EQ(cluster.insert_sessions(kStoredCount, ProofLevel::kStrong), kStoredCount);
+  const Disk disk{.rules = cluster.get_node(0).running_rules};
+  for (NodeId id = 0; id <= kLastFilter; ++id) {
+    cluster.cut_link(id, kLastFilter + 1);
+    start_node(id, disk);
+  }
+  cluster.run_for(10s);
+  EXPECT_FALSE(cluster.get_node(0).get_status().version.is_set());
+  cluster.cut_links.clear();
+  expect_state(kStoredCount, {0});
+}
+
 TEST_F(SiteDataTest, EditsSurviveACrashOfTheirOnlyHolderAfterAForcedRecovery) {
   abandon_edits({1, 2});
   start_node(kLastFilter, disks.at(kLastFilter));
