@@ -20,6 +20,7 @@ from local_cluster import REPOSITORY, LocalCluster, wait_until
 from probe_network import Network
 
 FIXTURES = [REPOSITORY / f"tests/fixtures/commit-{commit}" for commit in ("a0f182e", "1fad856", "6a3d1eb")]
+RELEASED_FIXTURE = FIXTURES[1]
 NEXT_HOP = ("127.0.0.1", 9401)
 
 
