@@ -474,10 +474,10 @@ TEST_F(EditRecordTest, CopyFromBeforeAFirstDowngradeUndoesNoUnrecordedEdit) {
   EXPECT_THAT(result.error, HasSubstr("--servers keep"));
 }
 
-TEST_F(EditRecordTest, FirstAttemptOfAnEditSurvivesAChangeWithoutALog) {
+TEST_F(EditRecordTest, OutcomeOfARequestThatPrecedesALostLogIsUnknown) {
   const ChangeRequest request{.id = 1, .known_version = 1, .operation = ServerEdit{.added_servers = {alice}}};
-  editor = RuleEditor(make_spec(2, {bob}), {});  // An edit at a node of commit 1fad856 overtakes the request.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(editor.apply_request(request, 0).error, ""), "older than the record");
+  editor = RuleEditor(make_spec(2, {bob}), {});
+  EXPECT_EQ(editor.apply_request(request, 0).status, ChangeStatus::kUnknown);
 }
 
 }  // namespace
