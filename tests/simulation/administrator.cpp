@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "replication/model/quorum.h"
+
 namespace seawall::simulation {
 namespace {
 
@@ -12,6 +14,7 @@ using replication::RequestId;
 
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kRejoinTimeout = 2s;
+constexpr Duration kStopRetryInterval = 250ms;
 
 }  // namespace
 
@@ -60,7 +63,41 @@ void Administrator::drain_temporarily(Node& node, Duration duration, bool& has_e
   });
 }
 
-void Administrator::drain_node(Node& node, const std::function<void(bool)>& continuation) {
+void Administrator::stop_until(Node& node, Duration end) {
+  if (!node.is_alive() || world_.get_time() >= end) return;
+  const auto exit_or_retry = [this, &node, end, incarnation = node.get_incarnation()](bool is_drained) {
+    if (!is_drained) {
+      return continue_after(kStopRetryInterval, [this, &node, end, incarnation] {
+        if (node.is_alive() && node.get_incarnation() == incarnation) stop_until(node, end);
+      });
+    }
+    if (once_ready_nodes_[node.get_id()]) {
+      stopped_nodes_[node.get_id()] = true;
+      check_stopped_nodes(node);
+    }
+    node.stop_process(false);
+    schedule_restart(node, std::max<Duration>(end - world_.get_time(), 20ms));
+  };
+  drain_node(node, exit_or_retry, /*is_stop=*/true);
+}
+
+void Administrator::check_stopped_nodes(const Node& node) {
+  replication::NodeCounts roster_counts;
+  replication::NodeCounts remaining_counts;
+  for (const Node& peer : world_.nodes) {
+    if (!node.knows_peer(peer.get_id())) continue;
+    roster_counts.voter_count += peer.is_voter() ? 1 : 0;
+    roster_counts.filter_count += peer.is_filter() ? 1 : 0;
+    if (stopped_nodes_[peer.get_id()]) continue;
+    remaining_counts.voter_count += peer.is_voter() ? 1 : 0;
+    remaining_counts.filter_count += peer.is_filter() ? 1 : 0;
+  }
+  if (replication::Quorums(roster_counts).is_activation_quorum(remaining_counts)) return;
+  world_.report_finding(Finding::kStopBreaksQuorum, "the stop of node {} leaves {} voters and {} filters",
+                        node.get_id(), remaining_counts.voter_count, remaining_counts.filter_count);
+}
+
+void Administrator::drain_node(Node& node, const std::function<void(bool)>& continuation, bool is_stop) {
   if (draining_nodes_[node.get_id()]) return continuation(false);
   draining_nodes_[node.get_id()] = true;
   const auto finish = [this, &node, continuation, incarnation = node.get_incarnation()](bool has_succeeded) {
@@ -79,7 +116,10 @@ void Administrator::drain_node(Node& node, const std::function<void(bool)>& cont
            (router_.get_known_health(node.get_id()) == Health::kDown && node.are_workers_running());
   };
   send_request(
-      node, [](Replica& replica, RequestId id, Instant now) { replica.start_drain(id, false, now); },
+      node,
+      [is_stop](Replica& replica, RequestId id, Instant now) {
+        is_stop ? replica.start_stop(id, false, now) : replica.start_drain(id, false, now);
+      },
       [=, this](bool has_succeeded) {
         has_succeeded ? continue_when(have_routers_moved, kForever, leave) : finish(false);
       });
@@ -148,6 +188,7 @@ void Administrator::supervise_recovery() {
 }
 
 void Administrator::on_step() {
+  if (stopped_nodes_.any()) stopped_nodes_ &= ~world_.select_nodes(&Node::is_alive);
   for (const Node& node : world_.nodes) {
     if (node.is_alive() && node.get_health() == Health::kReady) {
       once_ready_nodes_[node.get_id()] = true;

@@ -27,6 +27,8 @@ class Administrator final : public Observer {
   void restart_gracefully(NodeMask nodes, bool& has_effect);
   /// Drains `node` and returns it to service after `duration`.
   void drain_temporarily(Node& node, Duration duration, bool& has_effect);
+  /// Repeats a refused stop of the present process until `end`. A node that has stopped starts again at `end`.
+  void stop_until(Node& node, Duration end);
   void add_node(Node& node);
   void remove_node(Node& node);
   /// Asks a voter to start a recovery view without the usual quorum.
@@ -54,7 +56,9 @@ class Administrator final : public Observer {
   void continue_when(const std::function<bool()>& is_done, Duration timeout, const Continuation& continuation);
   void send_request(Node& node, Node::Request request, const std::function<void(bool has_succeeded)>& continuation);
   /// `continuation` is told whether the process that was asked has drained.
-  void drain_node(Node& node, const std::function<void(bool is_drained)>& continuation);
+  void drain_node(Node& node, const std::function<void(bool is_drained)>& continuation, bool is_stop = false);
+  /// Reports a finding if granted stops alone leave no activation quorum of the roster that `node` knows.
+  void check_stopped_nodes(const Node& node);
   /// Forces a recovery if the faults are over, a node stays dead or two voters have lost their disks, the promises
   /// permit a wait and the status asks for it. Any other wait ends as the finding no-recovery, whatever the status
   /// says.
@@ -77,6 +81,8 @@ class Administrator final : public Observer {
   NodeMask draining_nodes_;
   /// The nodes that have been `ready` since they last failed.
   NodeMask once_ready_nodes_;
+  /// The nodes that were `ready` before a granted stop, and have not started since.
+  NodeMask stopped_nodes_;
   NodeMask hidden_volumes_;
   bool has_recovered_site_ = false;
   bool has_restored_ = false;

@@ -198,6 +198,9 @@ bool FaultInjector::apply_node_fault(const Fault& fault, Node& node, Random& ran
     case FaultKind::kCancelledDrain:
       administrator_.drain_temporarily(node, fault.duration, effects_[fault.seed]);
       return false;
+    case FaultKind::kStop:
+      administrator_.stop_until(node, end);
+      return node.is_alive();
     case FaultKind::kAddNode:
       administrator_.add_node(node);
       return true;

@@ -8,11 +8,11 @@ namespace seawall::simulation {
 namespace {
 
 constexpr std::array kFaultNames = {
-    "kill",          "power-loss",     "pause",           "pause-with-clock", "stall-replication",
-    "stall-workers", "partition",      "one-way",         "stall-links",      "slow-links",
-    "lossy-links",   "random-links",   "cut-router",      "full-disk",        "slow-disk",
-    "corrupt-table", "flip-bits",      "rolling-restart", "cancelled-drain",  "add-node",
-    "remove-node",   "force-recovery", "hide-volume"};
+    "kill",          "power-loss",   "pause",           "pause-with-clock", "stall-replication",
+    "stall-workers", "partition",    "one-way",         "stall-links",      "slow-links",
+    "lossy-links",   "random-links", "cut-router",      "full-disk",        "slow-disk",
+    "corrupt-table", "flip-bits",    "rolling-restart", "cancelled-drain",  "stop",
+    "add-node",      "remove-node",  "force-recovery",  "hide-volume"};
 constexpr std::array kDiskNames = {"", " old-disk", " empty-disk", " damaged-disk", " foreign-disk"};
 constexpr std::array kTriggerNames = {"", " at-fence", " at-view", " at-snapshot", " at-activation", " at-witness"};
 constexpr std::array kTargetNames = {"", "+primary", "+trigger-node", "+donor"};

@@ -57,6 +57,7 @@ enum class FaultKind : uint8_t {
   kFlipBits,        ///< A bit flips in the addresses of a few entries.
   kRollingRestart,  ///< Each of `nodes` in turn is drained and restarted.
   kCancelledDrain,
+  kStop,  ///< All of `nodes` get SIGTERM at once. Those that may stop stay stopped until the fault ends.
   kAddNode,
   kRemoveNode,  ///< The node is killed, then removed from the roster.
   kForceRecovery,

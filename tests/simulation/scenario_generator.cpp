@@ -119,6 +119,18 @@ Scenario extend_scenario(Scenario scenario, bool may_replace_faults) {
                                  .routers = RouterMask().set(random.draw_index(2))});
     }
   }
+  if (!scenario.establishment_delay_max && random.draw_percent(25)) {
+    // Half of the stops begin shortly after another fault.
+    const Duration other_start =
+        scenario.faults.empty() ? 1s : scenario.faults[random.draw_index(scenario.faults.size())].start;
+    scenario.faults.push_back(
+        {.kind = FaultKind::kStop,
+         .start = random.draw_percent(50) ? other_start + random.draw_between(0ms, 300ms)
+                                          : random.draw_between(500ms, scenario.get_fault_window()),
+         .duration = random.draw_between(1s, 8s),
+         .nodes = random.draw_percent(30) ? scenario.get_nodes() : draw_subset(scenario.get_nodes(), random),
+         .seed = random.draw_bits()});
+  }
   for (Fault& fault : scenario.faults) correct_nodes(scenario, fault, random);
   return scenario;
 }

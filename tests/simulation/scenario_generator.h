@@ -11,7 +11,7 @@ namespace seawall::simulation {
 Scenario generate_scenario(uint64_t seed, const std::string& pattern = {}, size_t pattern_count_max = SIZE_MAX);
 
 /// Adds what generate_scenario omits so that its seeds keep their scenarios: a second router, missing data volumes,
-/// restores, and the postponement of faults.
+/// restores, stops, and the postponement of faults.
 Scenario extend_scenario(Scenario scenario, bool may_replace_faults);
 
 /// Returns the run that follows a restore of the `nodes` of `previous`. Some of its faults bring old disks back.
