@@ -193,7 +193,12 @@ std::optional<WallTime> HistoryQuery::find_last_activity_max(const SessionValue&
   const auto expiry = find_sample([&](const ExpiryClock& clock) { return clock.is_expired(value); });
   if (timeout > 0 && expiry != samples_.begin()) {
     const ExpiryClock& clock = std::prev(expiry)->clock;
-    const int32_t delay_ticks = clock.tick - clock.horizons[value.timeout_class] - timeout - kHorizonMarginTicks;
+    const Tick horizon = clock.horizons[value.timeout_class];
+    // Around a change of the timeout, only a horizon that stands still shows a hold.
+    const auto halt =
+        find_sample([&](const ExpiryClock& other) { return other.horizons[value.timeout_class] >= horizon; });
+    const int32_t delay_ticks =
+        std::max(clock.tick - horizon - timeout - kHorizonMarginTicks, clock.tick - halt->clock.tick);
     if (delay_ticks > kEndedHoldDelayTicks && expiry == samples_.end()) return std::nullopt;
     // A packet after a decrease is held only for the new timeout.
     if (delay_ticks > 0) latest = std::max(latest, clock.tick - timeouts_[value.timeout_class]);

@@ -8,7 +8,6 @@ import socket
 import time
 from datetime import datetime
 
-import pytest
 from local_cluster import LocalCluster, wait_until
 from test_sessions import mirror_flows
 
@@ -50,15 +49,15 @@ def test_tracker_writes_a_start_without_waiting_for_the_next_sync(cluster: Local
     assert time.monotonic() - start_time < 8
 
 
-def test_history_keeps_a_start_just_before_every_tracker_is_killed(
-    cluster: LocalCluster, request: pytest.FixtureRequest
-) -> None:
+def test_history_has_a_start_just_before_every_tracker_is_killed_or_reports_a_gap(cluster: LocalCluster) -> None:
+    cluster.run("sessions", "history")  # The trackers write their first records, without which no gap can begin.
     nodes = cluster.get_nodes()
     mirror_flows(cluster, [("192.0.2.1", 1000)], [b"first", b"second"])
     deadline = time.monotonic() + 30
     while not json.loads(cluster.send_admin_request("filter-1", "GET", "/v1/status")[1])["session_count"]:
         assert time.monotonic() < deadline  # The interval of wait_until would give the trackers time to write.
     kill_trackers(cluster, nodes)
-    (session,) = cluster.run_json("sessions", "history")["sessions"]
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=False, reason="trackers write every 0.1 s"))
-    assert session["start"] is not None
+    history = cluster.run_json("sessions", "history")
+    (session,) = history["sessions"]
+    assert session["state"] == "live"
+    assert session["start"] is not None or history["gaps"]

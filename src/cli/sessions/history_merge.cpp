@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <optional>
+#include <ranges>
 #include <set>
 
 namespace seawall {
@@ -208,6 +210,21 @@ bool is_same_cause(const json& left, const json& right) {
 
 int64_t get_cause_end(const json& cause) { return cause["end"].is_null() ? INT64_MAX : cause["end"].get<int64_t>(); }
 
+void copy_cause_end(const json& source, json& cause) {
+  cause["end"] = source["end"];
+  cause.erase("end_version");
+  if (source.contains("end_version")) cause["end_version"] = source["end_version"];
+}
+
+/// Returns whether two records of a cause overlap in rule versions, which no clock affects, or nothing if unknown.
+std::optional<bool> have_common_version(const json& left, const json& right) {
+  if (!left.contains("start_version") || !right.contains("start_version")) return std::nullopt;
+  if (left["start_version"] == right["start_version"]) return true;
+  if (left["start_version"] > right["start_version"]) return have_common_version(right, left);
+  if (left.contains("end_version")) return right["start_version"] < left["end_version"];
+  return left["end"].is_null() ? std::optional(true) : std::nullopt;
+}
+
 /// Adds to `cause` what `other`, a record of the same period, states about its sessions.
 void merge_cause_sessions(json& cause, const json& other) {
   if (!other.contains(kAssumesNoSession)) cause.erase(kAssumesNoSession);
@@ -234,7 +251,7 @@ std::vector<std::pair<json, std::string>> unite_tracker_causes(std::span<const j
       united.push_back(entry);
       continue;
     }
-    if (get_cause_end(latest->first) < get_cause_end(cause)) latest->first["end"] = cause["end"];
+    if (get_cause_end(latest->first) < get_cause_end(cause)) copy_cause_end(cause, latest->first);
     merge_cause_sessions(latest->first, cause);
   }
   return united;
@@ -253,18 +270,26 @@ struct MergedCause {
   }
 };
 
+/// Rule versions decide if both records have them. Otherwise only the latest period of the cause can be the same.
+MergedCause* find_same_period(std::vector<MergedCause>& merged, const json& cause, const std::string& tracker) {
+  for (MergedCause& other : std::views::reverse(merged)) {
+    if (!is_same_cause(cause, other.cause)) continue;
+    const std::optional<bool> is_same = have_common_version(cause, other.cause);
+    if (!is_same) return other.is_same_period(cause["start"], tracker) ? &other : nullptr;
+    if (*is_same) return &other;
+  }
+  return nullptr;
+}
+
 /// A tracker that was down learns of a start or an end late, so of overlapping periods the earliest times hold.
 json merge_causes(std::span<const json> replies) {
   std::vector<MergedCause> merged;
   for (const auto& entry : unite_tracker_causes(replies)) {
     const json& cause = entry.first;
     const std::string& tracker = entry.second;
-    const auto latest = std::find_if(merged.rbegin(), merged.rend(),
-                                     [&](const MergedCause& other) { return is_same_cause(cause, other.cause); });
-    MergedCause& target = latest != merged.rend() && latest->is_same_period(cause["start"], tracker)
-                              ? *latest
-                              : merged.emplace_back(MergedCause{cause, {}});
-    if (get_cause_end(cause) < get_cause_end(target.cause)) target.cause["end"] = cause["end"];
+    MergedCause* const same = find_same_period(merged, cause, tracker);
+    MergedCause& target = same != nullptr ? *same : merged.emplace_back(MergedCause{cause, {}});
+    if (get_cause_end(cause) < get_cause_end(target.cause)) copy_cause_end(cause, target.cause);
     merge_cause_sessions(target.cause, cause);
     target.tracker_ends.emplace(tracker, get_cause_end(cause));
   }
@@ -301,7 +326,7 @@ void clip_causes(json& history) {
       if (first_start == INT64_MAX) continue;
       cause["start"] = std::max(period.start, first_start);
     }
-    cause.erase("clients");
+    for (const char* key : {"clients", "start_version", "end_version"}) cause.erase(key);
     causes.push_back(std::move(cause));
   }
   history["causes"] = std::move(causes);

@@ -1,5 +1,7 @@
 #include "node/history/history_causes.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <map>
@@ -23,6 +25,7 @@ using storage::WallTime;
 
 constexpr std::string_view kStartedSuffix = "_started";
 constexpr std::string_view kEndedSuffix = "_ended";
+constexpr const char* kRulesActivated = "rules_activated";
 constexpr const char* kBlock = "block";
 constexpr const char* kMode = "mode";
 
@@ -81,6 +84,17 @@ std::vector<OverridePeriod> find_override_periods(std::span<const storage::SiteE
     }
   }
   return periods;
+}
+
+/// Returns the version of the rule set that the tracker activated at each time.
+std::map<WallTime, uint64_t> list_activations(std::span<const storage::SiteEvent> events) {
+  std::map<WallTime, uint64_t> versions;
+  for (const storage::SiteEvent& event : events) {
+    if (event.kind != kRulesActivated) continue;
+    const std::vector<std::string> words = absl::StrSplit(event.description, ' ');  // "rule set VERSION activated"
+    if (uint64_t version = 0; words.size() > 2 && absl::SimpleAtoi(words[2], &version)) versions[event.time] = version;
+  }
+  return versions;
 }
 
 Rule parse_block(const std::string& description) {
@@ -234,6 +248,7 @@ class CauseFinder {
 
   /// Joins the periods of each cause that touch, and returns those that overlap the query's, by ascending start.
   json take_causes() {
+    const std::map<WallTime, uint64_t> versions = list_activations(query_.events);
     std::vector<json> causes;
     for (const auto& [key, periods] : periods_) {
       for (auto next = periods.begin(); next != periods.end();) {
@@ -249,6 +264,8 @@ class CauseFinder {
                           {"description", key[2]},
                           {"start", start.time_since_epoch().count()},
                           {"end", end == WallTime::max() ? json() : json(end.time_since_epoch().count())}});
+        if (versions.contains(start)) causes.back()["start_version"] = versions.at(start);
+        if (versions.contains(end)) causes.back()["end_version"] = versions.at(end);
         for (const SessionKey* session : sessions) {
           causes.back()["clients"].push_back(json::array({format_enum(session->transport, rules::kTransportNames),
                                                           to_string(Endpoint{session->remote, session->remote_port})}));
@@ -352,7 +369,7 @@ std::vector<storage::SiteEvent> make_rule_events(const Spec* old_spec, const Spe
   };
   if (old_spec != nullptr && select_policy(*old_spec) == select_policy(new_spec)) return {};
   std::vector<storage::SiteEvent> events{
-      {time, "rules_activated", fmt::format("rule set {} activated", new_spec.version)}};
+      {time, kRulesActivated, fmt::format("rule set {} activated", new_spec.version)}};
   std::set<Override> ended = old_spec != nullptr ? describe_overrides(*old_spec) : std::set<Override>();
   for (const Override& item : describe_overrides(new_spec)) {
     if (ended.erase(item) == 0) events.push_back({time, item.first + std::string(kStartedSuffix), item.second});

@@ -38,6 +38,7 @@ struct CauseQuery {
 
 /// Returns an array of `start`, `end` (null while it applies), `kind`, `server` and `description`. A block has
 /// `assumes_no_session` if it is listed only because `records` is empty, so that the client's server is unknown.
+/// `start_version` and `end_version` name the rule set whose activation began or ended a period, if one did.
 nlohmann::json find_causes(const CauseQuery& query, const storage::RuleStore& rule_store);
 
 }  // namespace seawall

@@ -148,13 +148,6 @@ bool may_predate_unrecorded_edits(const ChangeLog& log, const Push& push) {
   return is_outdated_copy(log, push) || (log.has_unknown_origins && !(push.has_unknown_origins && log.was_copy_pushed));
 }
 
-/// Returns whether the origins stay unknown after `push`, and a repetition of it has the same checks. The servers that
-/// it lacks then need no mark, because every later change that may predate them keeps them too.
-bool keeps_unrecorded_edit_checks(const ChangeLog& log, const Push& push, uint64_t file_version) {
-  if (push.is_rollback) return decode_change_log(push.encoded_log, file_version).has_unknown_origins;
-  return is_outdated_copy(log, push);
-}
-
 /// Prepares a rollback to `version`, whose items are `restored_items`. An edit that an earlier rollback restored, and
 /// that is not newer than `version`, has no precedence over that version, so it counts as a file's item.
 template <typename Item>
@@ -179,9 +172,10 @@ void update_unknown_origins(const Push& push, const ChangeLog& restored_log, Cha
     log.was_copy_pushed = log.has_unknown_origins;
   } else if (push.server_choice != ServerChoice::kKeep) {  // Otherwise it compares the servers with no file.
     // Such a rollback counts as an outdated copy, after which a new one can remove the servers that it kept.
-    log.was_copy_pushed =
-        restored_log.was_copy_pushed || (restored_log.has_unknown_origins && may_undo_unrecorded_edits(log, push));
-    log.has_unknown_origins = restored_log.has_unknown_origins;
+    const bool has_unknown_origins = log.has_unknown_origins || restored_log.has_unknown_origins;
+    const bool is_outdated = has_unknown_origins && may_undo_unrecorded_edits(log, push);
+    log.was_copy_pushed = restored_log.was_copy_pushed || is_outdated;
+    log.has_unknown_origins = restored_log.has_unknown_origins || is_outdated;
   }
 }
 
@@ -234,7 +228,8 @@ Spec merge_push(Spec current, const ChangeLog& log, Spec file, const Push& push,
           "The file is a copy that may lack edits made under commit 1fad856. To change its servers without "
           "`--confirm`, or to remove them, continue from a new `seawall rules show`");
     }
-    const bool is_mark_temporary = !may_remove_servers && keeps_unrecorded_edit_checks(log, push, file_version);
+    // The origins stay unknown after these, so every later change that may predate the servers keeps them too.
+    const bool is_mark_temporary = !may_remove_servers && (push.is_rollback || is_outdated_copy(log, push));
     const std::vector<Server> servers =
         may_remove_servers ? current.servers : mark_unlisted_servers(current.servers, file, is_mark_temporary, notes);
     merge_items(servers, context, "Servers", file.servers, notes);

@@ -1,6 +1,5 @@
 #include "cli/sessions/history_merge.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
@@ -90,12 +89,15 @@ TEST(HistoryMerge, JoinsTwoStartsOnlyIfTheReplyCoversTheTimeBetweenThem) {
 }
 
 /// `replies` is a JSON array of [tracker, periods], where each period is the [start, end] of one fixed cause.
+/// The rule versions of its start and its end may follow.
 json merge_cause_periods(const char* replies) {
   std::vector<json> parsed_replies;
   for (const json& entry : json::parse(replies)) {
     json& reply = parsed_replies.emplace_back(make_reply(entry[0].get<std::string>().c_str(), {}));
     for (const json& period : entry[1]) {
       reply["causes"].push_back({{"server", "s"}, {"description", "d"}, {"start", period[0]}, {"end", period[1]}});
+      if (period.size() > 2) reply["causes"].back()["start_version"] = period[2];
+      if (period.size() > 3) reply["causes"].back()["end_version"] = period[3];
     }
   }
   const json merged = merge_histories(parsed_replies);
@@ -130,13 +132,13 @@ TEST(HistoryMerge, IgnoresAPartialPeriodOnlyIfALaterReplyOfItsTrackerContainsIt)
             json::parse("[[0, 5000], [9000, null]]"));
 }
 
-// Expected failure: the merge cannot distinguish clock skew from a second period.
 TEST(HistoryMerge, ListsEachOfTwoPeriodsWithinTheAllowedClockSkewOnce) {
-  const json expected = json::parse("[[0, 600], [1200, null]]");
-  for (const char* replies : {R"([["a", [[0, 600]]], ["b", [[1200, null]]]])",
-                              R"([["a", [[0, 600], [1200, null]]], ["b", [[1500, 2100], [2700, null]]]])"}) {
-    const json periods = merge_cause_periods(replies);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(periods, expected), "periods");
+  for (const char* replies : {
+           R"([["a", [[0, 600, 2, 3]]], ["b", [[1200, null, 4]]]])",
+           R"([["a", [[0, 600, 2, 3], [1200, null, 4]]], ["b", [[1500, 2100, 2, 3], [2700, null, 4]]]])",
+           R"([["a", [[0, 600, 2, 3], [1200, null, 4]]], ["b", [[20, null, 2]]], ["c", [[9000, null, 7]]]])",
+       }) {
+    EXPECT_EQ(merge_cause_periods(replies), json::parse("[[0, 600], [1200, null]]")) << replies;
   }
 }
 

@@ -46,6 +46,24 @@ TEST_F(HistoryCausesTest, ListsAModeSetAfterTheFirstSecondOnce) {
   EXPECT_EQ(count_mode_periods(kFirstSecond + 1600ms), 1);
 }
 
+TEST_F(HistoryCausesTest, NamesTheVersionsThatStartedAndEndedAMode) {
+  Spec spec = seawall::rules::parse_rules("version = 1\nprotected = [{ prefix = '198.51.100.0/24' }]", "rules.toml");
+  activate_rules(nullptr, spec, kFirstSecond);
+  const SessionKey key{parse_address("192.0.2.1"), parse_address("198.51.100.7"), 1000, 27015};
+  for (const auto delay : {1200ms, 1500ms, 1800ms}) {
+    const Spec old_spec = spec;
+    ++spec.version;
+    spec.modes.resize(1 - spec.modes.size(), {key.server, seawall::rules::Mode::kObserve});
+    activate_rules(&old_spec, spec, kFirstSecond + delay);
+  }
+  const std::array records{SessionRecord{.entry = {key}, .start = kFirstSecond, .is_live = true}};
+  nlohmann::json versions;
+  for (nlohmann::json cause : find_causes({{}, {}, WallTime::max(), records, events}, rules)) {
+    if (cause["kind"] == "mode") versions.push_back({cause["start_version"], cause["end_version"]});
+  }
+  EXPECT_EQ(versions, nlohmann::json::parse("[[2, 3], [4, null]]"));
+}
+
 TEST_F(HistoryCausesTest, ListsAModeSetInTheFirstSecondOnce) { EXPECT_EQ(count_mode_periods(kFirstSecond + 600ms), 1); }
 
 TEST_F(HistoryCausesTest, ReportsTheSameBoundsOfACauseForEveryPeriod) {

@@ -1,6 +1,6 @@
 // What pushes and rollbacks keep of earlier edits.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "rules/changes/rule_editor.h"
 #include "rules/formats/codec.h"
@@ -215,7 +215,7 @@ TEST_F(EditRecordTest, NewCopyRemovesAServerThatARollbackKept) {
   EXPECT_THAT(get_servers(), ElementsAre(alice));
 }
 
-// A known issue of the README. The endpoint sends an initial set with the log that record_initial_file() makes.
+// The endpoint sends an initial set with the log that record_initial_file() makes.
 TEST_F(EditRecordTest, NewCopyRemovesAServerThatARollbackToVersion1Kept) {
   start_cluster({});
   const Push rollback = make_rollback();
@@ -223,7 +223,7 @@ TEST_F(EditRecordTest, NewCopyRemovesAServerThatARollbackToVersion1Kept) {
   ASSERT_EQ(apply_operation(rollback).error, "");
   ASSERT_THAT(get_servers(), ElementsAre(alice, bob));
   ASSERT_EQ(push_copy({alice}), "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_servers(), ElementsAre(alice)), "get_servers");
+  EXPECT_THAT(get_servers(), ElementsAre(alice));
 }
 
 TEST_F(EditRecordTest, UndoneRollbackToAnUnrecordedVersionMarksNoServer) {

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/file.h"
 #include "session/entry_codec.h"
@@ -159,10 +158,9 @@ TEST_F(HoldHistoryTest, RangeEndsOneNewTimeoutBeforeADelayedExpiryAfterADecrease
   EXPECT_EQ(find_last_activity_max(23, 70, 8), kEpoch + 58s);
 }
 
-// Expected to fail: a known issue of the README.
 TEST_F(HoldHistoryTest, LiveRangeStaysOpenAfterATimeoutIncreaseDuringAHold) {
   const bool is_open = !find_last_activity_max(23, 45, 80, 41);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
+  EXPECT_TRUE(is_open);
 }
 
 TEST_F(HoldHistoryTest, RangeEndsAtActiveUntilWithoutAHold) {

@@ -25,7 +25,7 @@ ChangeStatus push_after_edit(const ServerEdit& edit) {
   return editor.apply_request(push, 0).status;
 }
 
-TEST(KnownServerReplacementIssues, RemovalAndAdditionOfOneServerOutdatesNoPush) {
+TEST(ServerReplacement, RemovalAndAdditionOfOneServerOutdatesNoPush) {
   EXPECT_EQ(push_after_edit({.added_servers = {make_server("udp/2")}, .replaces_existing = true}),
             ChangeStatus::kApplied);
   const ChangeStatus push_status =

@@ -6,7 +6,7 @@
 namespace seawall::replication {
 namespace {
 
-TEST(KnownHistoryIssues, RangeContainsALastPacketAtACutOffFilter) {
+TEST(HistoryRange, RangeContainsALastPacketAtACutOffFilter) {
   constexpr NodeId kFilter = 3;
   constexpr auto kIdleTimeout = 20s;
   for (const bool is_cut_off : {false, true}) {

@@ -1,5 +1,3 @@
-// Each test shows a known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
-
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -54,7 +52,8 @@ TEST(SessionCheckTest, OnlyLimitsThatRestrictSessionsDependOnTheirServers) {
   EXPECT_EQ(push_limit(fmt::format("session_packets_per_second = {}", default_rate / 2)), kCheckOutdated);
 }
 
-TEST(KnownSessionCheckIssues, EditOfListedPortsOutdatesNoPushOfThePortsOfTheirPrefix) {
+// Expected to fail: a known issue of the README.
+TEST(SessionCheckTest, EditOfListedPortsOutdatesNoPushOfThePortsOfTheirPrefix) {
   const ChangeStatus push_status = push_after_edit(make_spec(10, "services = 'udp/5'"), make_import(3, "udp/2"));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(push_status, kApplied), "push_status");
 }
