@@ -85,6 +85,21 @@ def test_fragments_share_the_outer_source_port_of_their_address_pair(cluster: Li
     assert len(set().union(*ports_by_client)) > 20
 
 
+@pytest.mark.parametrize("settings", ["", XDP_SETTING])
+def test_interleaved_packets_of_two_routers_return_to_their_own(cluster: LinkedCluster, settings: str) -> None:
+    table = f'[[router]]\naddress = "{SWITCH}"\nbfd_address = "127.0.0.9:13784"\nnext_hop = "{SWITCH}:{VXLAN_PORT}"\n'
+    cluster.edit_config(r"^\[\[router\]\]", f"{table}[[router]]")
+    tunnels = [start_filter(cluster, settings), open_socket(cluster.router, socket.AF_INET, socket.SOCK_DGRAM)]
+    tunnels[1].bind((SWITCH, VXLAN_PORT))
+    tunnels[1].settimeout(5)
+    packets = [build_udp("203.0.113.7", 40000, SERVER, 27015, bytes([index])) for index in range(60)]
+    for _ in range(10):
+        for index, packet in enumerate(packets):
+            tunnels[index % 2].sendto(Router.encapsulate(packet), (MACHINE, VXLAN_PORT))
+        for first_index, tunnel in enumerate(tunnels):
+            assert sorted(tunnel.recv(2000)[-1] for _ in range(30)) == list(range(first_index, 60, 2))
+
+
 def test_filter_forwards_after_its_xdp_interface_is_recreated(cluster: LinkedCluster) -> None:
     tunnel = start_filter(cluster, XDP_SETTING)
     forward_flows(tunnel, tunnel, 10)
