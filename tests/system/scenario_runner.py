@@ -26,10 +26,6 @@ SCALES_BY_SANITIZER = {
 }
 
 
-class WithdrawalError(AssertionError):
-    """A run failed only because a filter left the ready state without a fault."""
-
-
 def get_sanitizer_scale(name: str) -> float:
     """Returns the factor for the `--scale` of a scenario, which is 1 unless BUILD_DIRECTORY has a sanitizer."""
     match = re.search(r"^SEAWALL_SANITIZE:STRING=(\w+)", (BUILD_DIRECTORY / "CMakeCache.txt").read_text(), re.MULTILINE)
@@ -76,10 +72,8 @@ def finish_lab(directory: Path, lab: subprocess.Popen[str], expected_outcome: st
         lab.kill()
     report = json.loads((directory / "report.json").read_text())
     print(output)
-    problems = PROBLEM_LINE.findall(output)
     if report["outcome"] != expected_outcome:
-        is_withdrawal = problems and all(re.search("left the ready state|withdrawal_count", line) for line in problems)
-        raise (WithdrawalError if is_withdrawal else AssertionError)(describe_failure(directory, output))
+        raise AssertionError(describe_failure(directory, output))
     assert (lab.returncode, report["passed"]) == ((0, True) if expected_outcome == "passed" else (1, False))
     return report
 

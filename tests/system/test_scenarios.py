@@ -139,8 +139,9 @@ def test_slow_filter_withdraws_before_it_loses_packets(tmp_path: Path) -> None:
 
 @pytest.mark.long
 @pytest.mark.skipif(os.geteuid() != 0, reason="nftables needs root")
-def test_routes_return_with_the_router_link(tmp_path: Path) -> None:
-    run_lab(tmp_path, read_scenario("partial-failures/router-link"))
+@pytest.mark.parametrize("name", ["router-link", "lossy-links"])
+def test_link_fault_scenario(tmp_path: Path, name: str) -> None:
+    run_lab(tmp_path, read_scenario(f"partial-failures/{name}"))
 
 
 @pytest.mark.long

@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 from local_cluster import SEAWALL, LocalCluster, pause_process, run_seawall, wait_until
 from probe_network import Network
-from scenario_runner import WithdrawalError, finish_lab, read_scenario, start_lab
+from scenario_runner import finish_lab, read_scenario, start_lab
 from test_admin_api import send_request
 from test_earlier_files import RELEASED_FIXTURE, export_sessions, read_earlier_sessions
 from test_scenarios import wait_for_timeline
@@ -194,7 +194,6 @@ def test_another_user_on_a_loopback_admin_port_gets_no_token(create_cluster: Cal
         assert (token in request) == (user_id == os.geteuid())
 
 
-@pytest.mark.xfail(raises=WithdrawalError, strict=False, reason="a filter leaves `ready` when the machine stalls")
 def test_rotations_under_load_lose_no_packet(tmp_path: Path) -> None:
     """The scenario declares no fault, so the checker excuses nothing."""
     lab = start_lab(tmp_path, read_scenario("secret-rotation"))

@@ -78,6 +78,10 @@ void SnapshotLoader::handle_part(NodeId source, const SnapshotPart& part) {
   }
   // The expected part may be queued behind discarded ones. Requesting it again would add duplicates to that queue.
   transfer_->request_time = clock_.get_now();
+  if (std::exchange(transfer_->is_probing, false) && part.partition_index > transfer_->received_count) {
+    transfer_->requested_count = transfer_->received_count;
+    return request_partitions();
+  }
   if (part.partition_index != transfer_->received_count || part.partition_index >= transfer_->partition_count) return;
   store_.merge_snapshot_part(part);
   progress_time_ = clock_.get_now();
@@ -151,13 +155,12 @@ void SnapshotLoader::request_snapshot_parts() {
   // Repeated requests would accumulate in a stalled connection, and the donor would answer them all when it resumes.
   if (is_donor_silent()) return;
   if (!clock_.poll_timer(transfer_->request_time, transfer_->has_started ? kResponseTimeout : kPeerTimeout)) return;
-  if (!transfer_->has_started) {
-    transfer_->request_time = clock_.get_now();
-    outbox_.send(transfer_->donor, SnapshotRequest{transfer_->nonce}, Channel::kBulk);
-  } else {
-    transfer_->requested_count = transfer_->received_count;
-    request_partitions();
-  }
+  transfer_->request_time = clock_.get_now();
+  if (!transfer_->has_started) return outbox_.send(transfer_->donor, SnapshotRequest{transfer_->nonce}, Channel::kBulk);
+  if (transfer_->received_count == transfer_->partition_count) return;
+  // Parts arrive in order, so the answer to the last request shows whether the others are lost or only delayed.
+  transfer_->is_probing = true;
+  outbox_.send(transfer_->donor, SnapshotRequest{transfer_->nonce, transfer_->requested_count - 1}, Channel::kBulk);
 }
 
 std::optional<std::string_view> SnapshotLoader::find_expired_timeout() const {

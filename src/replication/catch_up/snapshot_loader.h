@@ -57,6 +57,7 @@ class SnapshotLoader {
     uint64_t received_count = 0;
     size_t part_size_max = 1;
     Instant request_time = kNever;
+    bool is_probing = false;  ///< The last request has been repeated, and no part has arrived since.
   };
 
   bool prepare_store(const SnapshotStart& start);

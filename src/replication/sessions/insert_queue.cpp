@@ -82,8 +82,8 @@ void InsertQueue::submit_inserts() {
   const Duration send_interval = std::max(kBatchIntervalMin, peers_.get_batch_interval() / 2);
   if (view_.find_primary() && clock_.poll_timer(send_time_, send_interval)) {
     for (Lane& lane : lanes_) {
-      // Adoptions leave part of the window free, so that a join does not wait for their completion.
-      while (!lane.submissions.empty() && submitter_.get_free_count(/*is_background=*/&lane == &lanes_.back()) > 0) {
+      while (!lane.submissions.empty() && submitter_.get_free_count() > 0 &&
+             (&lane != &lanes_.back() || submitter_.can_add_adoption())) {
         lane.entry_count -= lane.submissions.front().entry_count;
         submitter_.add(std::move(lane.submissions.front()));
         lane.submissions.pop_front();

@@ -10,6 +10,7 @@ namespace {
 /// The primary's queue is twice as long, so it refuses no submission while nodes agree on the roster.
 constexpr size_t kInFlightEntryCountMax = size_t{1} << 18;
 constexpr size_t kSubmissionsPerChunk = 4;
+constexpr Duration kAdoptionSampleDuration = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -43,6 +44,11 @@ void Submitter::handle_result(const SubmitResult& result) {
   // The primary answers in order, so those that were sent later are queued there and not lost.
   for (Pending& later : std::ranges::subrange(pending + 1, pending_.end())) {
     if (later.awaits_result) later.due_time = clock_.get_now() + get_result_timeout();
+  }
+  if (pending->submission.kind == SubmitKind::kAdopted && result.version.is_set()) {
+    adoption_result_times_.push_back(clock_.get_now());
+    while (clock_.has_elapsed(adoption_result_times_.front(), kAdoptionSampleDuration))
+      adoption_result_times_.pop_front();
   }
   pending->awaits_result = false;
   pending->result = result.version;
@@ -106,15 +112,22 @@ std::vector<SlotIndex> Submitter::take_slot_indexes() {
   return slot_indexes;
 }
 
-size_t Submitter::get_free_count(bool is_background) const {
+size_t Submitter::get_free_count() const {
   constexpr size_t kSubmissionCountMax = 64;
   const size_t filter_count = peers_.get_filters().size();
   const size_t role_node_count =
       peers_.is_filter(peers_.get_local_id()) ? filter_count : peers_.get_roster().nodes.size() - filter_count;
-  const size_t divisor = is_background ? 2 : 1;
-  const size_t window = kInFlightEntryCountMax / 2 / role_node_count / divisor;
-  if (entry_count_ >= window || pending_.size() >= kSubmissionCountMax / divisor) return 0;
+  const size_t window = kInFlightEntryCountMax / 2 / role_node_count;
+  if (entry_count_ >= window || pending_.size() >= kSubmissionCountMax) return 0;
   return std::clamp<size_t>(options_.chunk_bytes / kIpv4EntrySize / kSubmissionsPerChunk, 1, window - entry_count_);
+}
+
+bool Submitter::can_add_adoption() const {
+  const auto is_unanswered = [](const Pending& pending) {
+    return pending.submission.kind == SubmitKind::kAdopted && !pending.result.is_set();
+  };
+  const auto is_recent = [this](Instant time) { return clock_.is_recent(time, kAdoptionSampleDuration); };
+  return std::ranges::count_if(pending_, is_unanswered) <= std::ranges::count_if(adoption_result_times_, is_recent);
 }
 
 Instant Submitter::get_oldest_origin() const {

@@ -36,9 +36,11 @@ class Submitter {
   /// Removes every submission, and returns their slot indexes.
   std::vector<SlotIndex> take_slot_indexes();
 
-  /// Returns the number of entries for the next submission, which is 0 while the window is full. Background
-  /// submissions get half of the window.
-  [[nodiscard]] size_t get_free_count(bool is_background = false) const;
+  /// Returns the number of entries for the next submission, which is 0 while the window is full.
+  [[nodiscard]] size_t get_free_count() const;
+  /// Adoptions share the connection to the primary with polls and joins, so only as many are under way as the primary
+  /// has lately answered.
+  [[nodiscard]] bool can_add_adoption() const;
   [[nodiscard]] size_t get_entry_count() const { return entry_count_; }
   [[nodiscard]] Instant get_oldest_origin() const;
 
@@ -67,6 +69,7 @@ class Submitter {
   Duration result_timeout_;
   Duration result_delay_{};  ///< Of the last result. It is long while submissions wait in the primary's queue.
   std::deque<Pending> pending_;
+  std::deque<Instant> adoption_result_times_;
   size_t entry_count_ = 0;
   View primary_view_;
 };
