@@ -88,8 +88,8 @@ void Subscriber::handle_reply(NodeId source, const Reply& reply) {
   if (reply.stream->needs_snapshot) {
     if (reply.stream->subscription.from != applied) return restart_stream(source);
     if (try_voters_first(source)) return;
-    // A transfer that has begun is useless without the stream that accompanies it.
-    if (!loader_.get_donor() || (loader_.get_donor() == source && loader_.get_fraction())) start_snapshot(source);
+    // A transfer that has begun is useless without the stream that accompanies it, from its donor or a substitute.
+    if (!loader_.get_donor() || loader_.get_fraction()) start_snapshot(source);
   } else if (reply.stream->sent_index > std::max(applied.index, stream->second.prepared_index)) {
     restart_stream(source);
   }
@@ -164,11 +164,7 @@ std::optional<NodeId> Subscriber::find_substitute_upstream() const {
   };
   if (is_current(*loader_.get_donor())) return std::nullopt;
   const std::optional<NodeId> substitute = selector_.select_donor(loader_.get_donor());
-  if (!substitute || !is_current(*substitute)) return std::nullopt;
-  // A recovery may have abandoned batches that the donor's partitions include.
-  const bool has_same_epoch =
-      peers_.get_peer(*substitute).summary.applied.view.epoch == store_.get_applied().view.epoch;
-  return has_same_epoch ? substitute : std::nullopt;
+  return substitute && is_current(*substitute) ? substitute : std::nullopt;
 }
 
 void Subscriber::update_subscription() {
@@ -188,7 +184,12 @@ void Subscriber::update_subscription() {
     if (clock_.poll_timer(first_donor_time_, kEvaluationInterval)) start_snapshot(std::nullopt);
   }
   if (const std::optional<NodeId> source = loader_.get_donor() ? loader_.get_donor() : pinned_source_) {
-    return update_streams(find_substitute_upstream().value_or(*source), std::nullopt);
+    const std::optional<NodeId> substitute = find_substitute_upstream();
+    // A recovery may have abandoned batches that the donor's partitions include.
+    if (substitute && peers_.get_peer(*substitute).summary.applied.view.epoch > store_.get_applied().view.epoch) {
+      loader_.start(*substitute, /*donor_wins=*/false);
+    }
+    return update_streams(substitute.value_or(*source), std::nullopt);
   }
   if (!store_.has_version()) return update_streams(std::nullopt, std::nullopt);
   update_streams(selector_.select_upstream(),

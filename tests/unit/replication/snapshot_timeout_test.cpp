@@ -209,6 +209,25 @@ class ServingLoaderTest : public testing::Test {
     EXPECT_EQ(filter.get_status().counters.snapshots_started, 2);  // One at the start, and this one.
   }
 
+  /// The donor keeps serving the filter, slowly, but gets no more batches.
+  void isolate_donor() {
+    cluster.get_node(donor).part_transmission_time = 200ms;
+    for (const NodeId id : {0, 1, 2, 4}) {
+      if (id != donor) cluster.cut_link(donor, id);
+    }
+  }
+
+  void expect_new_session_in_time() {
+    const NodeId tracker = cluster.get_node(4).get_status().primary.value();
+    const SessionEntry entry{{Address::from_ipv4(1), Address::from_ipv4(1)}, {.proof = ProofLevel::kStrong}};
+    cluster.get_node(tracker).replica.submit_inserts(std::array{entry}, InsertKind::kConfirmed, cluster.now);
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.get_node(4).table.find(entry.key).has_value(); }));
+    cluster.run_for(200ms);
+    const TestNode& filter = cluster.get_node(kFilter);
+    ASSERT_NE(filter.get_status().health, Health::kDown);
+    EXPECT_TRUE(filter.table.find(entry.key));
+  }
+
   TestCluster cluster{3, 2};
   NodeId donor = 0;
 };
@@ -223,6 +242,35 @@ TEST_F(ServingLoaderTest, GetsNewSessionsWhileItsDonorIsNotCurrent) {
     if (id != donor) cluster.cut_link(donor, id);
   }
   expect_new_session_without_a_new_snapshot();
+}
+
+TEST_F(ServingLoaderTest, GetsNewSessionsAfterItsDonorIsCutOffAndThePrimaryRestarts) {
+  const NodeId primary = cluster.get_node(4).get_status().primary.value();
+  const uint32_t epoch = cluster.get_node(4).get_status().version.view.epoch;
+  isolate_donor();
+  cluster.run_for(4s);
+  for (const NodeId id : kVoters) {
+    if (id != donor) cluster.get_node(id).part_transmission_time = {};
+  }
+  cluster.start_node(primary);
+  ASSERT_TRUE(cluster.run_until([&] {
+    const Status status = cluster.get_node(4).get_status();
+    return status.version.view.epoch > epoch && status.health == Health::kReady;
+  }));
+  expect_new_session_in_time();
+}
+
+TEST_F(ServingLoaderTest, GetsNewSessionsIfNoCurrentNodeHasItsPositionInTheLog) {
+  isolate_donor();
+  for (const NodeId id : kVoters) {
+    if (id != donor) cluster.cut_link(id, kFilter);
+  }
+  cluster.run_for(1s);
+  for (int step = 0; step < 20; ++step) cluster.insert_sessions(kSessionCount / 20, ProofLevel::kStrong);
+  restore_voter_links();
+  isolate_donor();
+  cluster.run_for(100ms);
+  expect_new_session_in_time();
 }
 
 }  // namespace
