@@ -13,20 +13,6 @@ bool has_live_session(TestCluster& cluster, const SessionKey& key) {
   return cluster.get_node(0).table.find(key).has_value();
 }
 
-TEST(KnownClockIssues, FilterWhoseClockStoppedIsNotReadyWithAnOldTable) {
-  constexpr NodeId kFilter = 3;
-  TestCluster cluster{3, 3};
-  cluster.start_all();
-  const Instant stopped_time = cluster.now;
-  const auto paused = cluster.nodes.extract(kFilter);
-  cluster.run_for(1s);
-  ASSERT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
-  cluster.run_for(1s);
-  const TestNode& filter = *paused.mapped();
-  ASSERT_EQ(filter.table.get_counts().total, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(filter.lease.get_health(stopped_time), Health::kReady), "stopped_time");
-}
-
 TEST(KnownClockIssues, SessionExpiresWithinItsBoundAfterASlowRecovery) {
   constexpr auto kIdleTimeout = 1s;
   constexpr Duration kLoadDuration = 2s;

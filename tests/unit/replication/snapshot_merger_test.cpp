@@ -46,13 +46,13 @@ std::clock_t measure_reload_cpu_time(uint64_t announced_count) {
   return std::clock() - start_time;
 }
 
-TEST(KnownReloadIssue, DonorThatGrowsDuringASnapshotStallsNoReload) {
+TEST(SnapshotMerge, DonorThatGrowsDuringASnapshotStallsNoReload) {
   const std::clock_t control_time = measure_reload_cpu_time(kSessionCount + kResubmittedCount);
   const std::clock_t reload_time = measure_reload_cpu_time(kSessionCount);
   EXPECT_LT(reload_time, 5 * control_time);
 }
 
-TEST(KnownReloadIssue, DonorDetectsAnInvertedLocalOnlyBit) {
+TEST(SnapshotMerge, DonorDetectsAnInvertedLocalOnlyBit) {
   std::deque<HugeArray<uint8_t>> arrays;
   SessionTable donor(
       {.max_sessions = kCapacity, .allocator = [&](size_t size) { return arrays.emplace_back(size).data(); }});
@@ -77,7 +77,7 @@ TEST(KnownReloadIssue, DonorDetectsAnInvertedLocalOnlyBit) {
   EXPECT_EQ(kept_count, 100);
 }
 
-TEST(KnownReloadIssue, InvertedIpv6BitDiscardsNoOtherSession) {
+TEST(SnapshotMerge, InvertedIpv6BitDiscardsNoOtherSession) {
   for (const bool is_ipv6 : {false, true}) {
     std::deque<HugeArray<uint8_t>> arrays;
     SessionTable table(

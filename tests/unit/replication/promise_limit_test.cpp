@@ -1,4 +1,4 @@
-// Limit 2 of docs/promises.md for rule sets.
+// The behaviour at limits of docs/promises.md.
 
 #include <gtest/gtest.h>
 
@@ -7,7 +7,7 @@
 namespace seawall::replication {
 namespace {
 
-TEST(RuleLimit, FilterWithAnEmptyDiskIsOnlyDegradedOnOlderRulesUntilItReachesAHolder) {
+TEST(PromiseLimit, FilterWithAnEmptyDiskIsOnlyDegradedOnOlderRulesUntilItReachesAHolder) {
   constexpr NodeId kRestartedFilter = 3;
   constexpr NodeId kStaleFilter = 6;
   TestCluster cluster{3, 4};
@@ -40,6 +40,21 @@ TEST(RuleLimit, FilterWithAnEmptyDiskIsOnlyDegradedOnOlderRulesUntilItReachesAHo
   cluster.cut_links.erase({kRestartedFilter, holders[2]});
   cluster.cut_links.erase({holders[2], kRestartedFilter});
   EXPECT_TRUE(cluster.run_until([&] { return filter.get_status().running_rule_version == 3; }, 500ms));
+}
+
+TEST(PromiseLimit, FilterWhoseClockStoppedIsReadyWithAnOldTableForAtMost120Ms) {
+  constexpr NodeId kFilter = 3;
+  TestCluster cluster{3, 3};
+  cluster.start_all();
+  const Instant stopped_time = cluster.now;
+  const auto paused = cluster.nodes.extract(kFilter);
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
+  cluster.run_for(1s);
+  const TestNode& filter = *paused.mapped();
+  ASSERT_EQ(filter.table.get_counts().total, 0);
+  EXPECT_EQ(filter.lease.get_health(stopped_time), Health::kReady);
+  EXPECT_NE(filter.lease.get_health(stopped_time + 120ms), Health::kReady);
 }
 
 }  // namespace
