@@ -29,7 +29,7 @@ sampler costs 0.18 ns per packet in batches of 16, and 0.05 ns in batches of 64.
 | Healthy situation | Rule |
 |---|---|
 | Nodes are read at different times during a burst | One side's period lies 2 s inside the other's |
-| A node restarts, is removed or overflows | A packet is missing from a role only if all its nodes have a complete window |
+| A node restarts, is removed or overflows | A packet is missing from a role only if all its nodes that were in use have a complete window. Requiring every node let one dead filter hide a bypass. |
 | A mirror before the filters carries the flood | The mirror is compared with what filters receive, not with what they forward |
 | Scans of unused addresses are forwarded, but reach no link | Only flows of at least 15 packets must be in the mirror |
 | Two trackers tap one link | Taps count by their maximum as evidence of a bypass, and by their sum as evidence of a mirror |

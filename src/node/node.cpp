@@ -218,9 +218,17 @@ nlohmann::json Node::get_status() {
 
 void Node::read_prefix_traffic() {
   const auto state = state_.get_workers().get_state();
-  // A node that is removed from the roster takes its counts with it.
-  const uint64_t gap_count = state->cluster_generation + plane_->count_queue_drops() + plane_->count_send_failures();
-  prefix_traffic_.read_samples(state->rules.get(), gap_count, read_clock());
+  const Instant now = read_clock();
+  const NodeConfig& self = state_.get_node();
+  const replication::Lease& lease = state->lease;
+  const replication::NodeSet& known_nodes = self.role == Role::kFilter ? lease.used_filters : lease.usable_trackers;
+  const bool is_ready = lease.get_health(now) == Health::kReady;
+  replication::NodeSet used_nodes;
+  for (const NodeConfig& node : state->cluster->nodes) {
+    used_nodes[node.id] = node.role == self.role && (known_nodes[node.id] || !is_ready);
+  }
+  const uint64_t loss_count = plane_->count_queue_drops() + plane_->count_send_failures();
+  prefix_traffic_.read_samples(state->rules.get(), loss_count, used_nodes.set(self.id), now);
 }
 
 void Node::add_report_endpoints() {

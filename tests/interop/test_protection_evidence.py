@@ -3,9 +3,10 @@
 import json
 import select
 import socket
+import subprocess
 import time
 
-from local_cluster import wait_until
+from local_cluster import SEAWALL, wait_until
 from namespace import Namespace
 from routed_site import CLIENT_ADDRESSES, ROUTER_FILES, UDP_SERVER, RoutedSite
 from router_setup import LINK_ADDRESS, add_link, bind_socket
@@ -34,7 +35,10 @@ class Players:
 def play_and_read_status(site: RoutedSite, *groups: Players) -> dict:
     for players in groups:
         players.exchange_packets()
-    return json.loads(site.run_seawall("status", "--json"))
+    command = site.router.wrap_command(SEAWALL, "status", "--json", "--cluster", site.cluster_directory)
+    return json.loads(
+        subprocess.run(command, stdout=subprocess.PIPE, timeout=60).stdout
+    )  # Exits with 1 unless all are ready.
 
 
 def test_status_is_silent_on_a_healthy_site_and_reports_an_ended_diversion(site: RoutedSite) -> None:
@@ -55,13 +59,14 @@ def test_status_is_silent_on_a_healthy_site_and_reports_an_ended_diversion(site:
     assert f"{PREFIX} bypassed the filters" in site.run_seawall("status")
 
 
-def test_status_reports_an_unlisted_uplink(site: RoutedSite) -> None:
+def test_status_reports_an_unlisted_uplink_although_a_filter_is_unreachable(site: RoutedSite) -> None:
     site.deploy_seawall("enforce")
+    site.hosts["filter-3"].run_script("ip link set eth0 down")
     server, transit = bind_socket(site.servers, UDP_SERVER, 7001), add_link(site, "transit")
     unfiltered = Players(transit, LINK_ADDRESS, server)
     groups = [Players(site.internet, CLIENT_ADDRESSES[0], server), unfiltered, unfiltered, unfiltered]
     wait_until(lambda: f"{PREFIX} bypassed the filters" in play_and_read_status(site, *groups)["protection"]["summary"])
-    assert "Players are only partly protected" in site.run_seawall("status")
+    assert play_and_read_status(site)["protection"]["level"] == "partial"
 
 
 def test_status_reports_an_unmirrored_server_link(site: RoutedSite) -> None:

@@ -72,13 +72,12 @@ class Assessment {
       check_confirmation();
       check_activation_quorum();
     }
-    const std::vector<std::string> omitted_names = list_omitted_nodes(nodes);
-    for (const std::string& name : omitted_names) {
+    for (const std::string& name : list_omitted_nodes(nodes)) {
       add_problem(Level::kWarning, "nothing is known about {}, which this cluster.toml lacks", name);
     }
     for (const json& node : nodes) check_state(node);
     for (const json& node : nodes) check_faults(node);
-    if (omitted_names.empty()) check_traffic(compare_traffic(nodes));
+    check_traffic(compare_traffic(nodes));
     std::ranges::stable_sort(problems_, std::greater<>(), &Problem::level);
   }
 

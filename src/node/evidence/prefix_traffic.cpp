@@ -49,9 +49,10 @@ std::string find_label(const rules::RuleSet& rules, const Address& address) {
 
 }  // namespace
 
-void PrefixTraffic::read_samples(const rules::RuleSet* rules, uint64_t gap_count, Instant now) {
-  Reading reading{.start = std::exchange(read_time_, now), .end = now};
-  bool is_complete = std::exchange(gap_count_, gap_count) == gap_count && now - reading.start < kMargin / 2;
+void PrefixTraffic::read_samples(const rules::RuleSet* rules, uint64_t loss_count,
+                                 const replication::NodeSet& used_nodes, Instant now) {
+  Reading reading{.start = std::exchange(read_time_, now), .end = now, .used_nodes = used_nodes};
+  bool is_complete = std::exchange(loss_count_, loss_count) == loss_count && now - reading.start < kMargin / 2;
   std::vector<AddressSampler::Sample> samples;
   for (size_t index = 0; index < samplers_.size(); ++index) {
     const uint64_t previous_index = next_indexes_[index] - samples.size();
@@ -96,10 +97,12 @@ nlohmann::json PrefixTraffic::format_windows(Instant now) const {
     const Instant outer_start = now - length - 2 * kMargin;
     if (readings_.front().start > outer_start) continue;
     uint32_t period = 1;
+    replication::NodeSet used_nodes;
     std::map<std::string_view, Counts> sums{{"inner", {}}, {"outer", {}}};
     for (const Reading& reading : readings_) {
       if (reading.end < outer_start) continue;
       period = std::max(period, reading.period);
+      used_nodes |= reading.used_nodes;
       const bool is_inner = reading.start >= outer_start + kMargin && reading.end <= now - kMargin;
       for (auto& [name, sum] : sums) {
         if (name == "inner" && !is_inner) continue;
@@ -109,6 +112,9 @@ nlohmann::json PrefixTraffic::format_windows(Instant now) const {
       }
     }
     nlohmann::json& window = windows[std::to_string(length.count())] = {{"period", period}};
+    for (size_t id = 0; id < used_nodes.size(); ++id) {
+      if (used_nodes[id]) window["used_ids"].push_back(id);
+    }
     for (const auto& [name, sum] : sums) {
       window[name] = nlohmann::json::object();
       for (const auto& [label, counts] : sum) {

@@ -29,14 +29,15 @@ class PrefixTraffic {
   PrefixTraffic(Role role, std::vector<const AddressSampler*> samplers)
       : role_(role), samplers_(std::move(samplers)), next_indexes_(samplers_.size()) {}
 
-  /// One thread calls it once per kReadInterval. `gap_count` must change whenever packets are missing from the counts
-  /// of the nodes, as after a queue overflow. No window that contains such a change is reported.
-  void read_samples(const rules::RuleSet* rules, uint64_t gap_count, Instant now);
+  /// One thread calls it once per kReadInterval. `loss_count` is the total of the packets that the node has lost, as at
+  /// a full queue; no window in which it changes is reported. `used_nodes` are those of this role that may get traffic.
+  void read_samples(const rules::RuleSet* rules, uint64_t loss_count, const replication::NodeSet& used_nodes,
+                    Instant now);
 
   // Any thread may call these.
 
   /// Returns, by the length in seconds of each complete window, {"period": the most packets that a sample stood for,
-  /// "inner": {PREFIX: {STAGE: packets}}, "outer": the same}.
+  /// "used_ids": the union of `used_nodes`, "inner": {PREFIX: {STAGE: packets}}, "outer": the same}.
   nlohmann::json format_windows(Instant now) const;
   /// Returns the totals, for the metrics.
   std::vector<NamedValue> list_counters() const;
@@ -47,13 +48,14 @@ class PrefixTraffic {
     Instant start;
     Instant end;
     uint32_t period = 1;
+    replication::NodeSet used_nodes;
     Counts counts;
   };
 
   Role role_;
   std::vector<const AddressSampler*> samplers_;
   std::vector<uint64_t> next_indexes_;  ///< Parallel to samplers_.
-  uint64_t gap_count_ = 0;
+  uint64_t loss_count_ = 0;
   Instant read_time_;
   mutable std::mutex mutex_;      ///< Guards the next two members.
   std::deque<Reading> readings_;  ///< Consecutive and complete.

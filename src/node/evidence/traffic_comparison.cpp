@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 namespace seawall {
 namespace {
@@ -30,11 +31,13 @@ struct PrefixCounts {
 /// The counts of all nodes in the window of one length.
 struct Window {
   std::map<std::string, PrefixCounts> prefixes;
-  std::map<std::string, size_t> node_counts;  ///< By role.
+  std::set<size_t> reporting_ids;
+  std::map<std::string, std::vector<std::set<size_t>>> used_ids;  ///< By role, one set per reporting node.
   double period = 1;
 
-  void add_node(const std::string& role, const json& window) {
-    ++node_counts[role];
+  void add_node(const json& node, const json& window) {
+    reporting_ids.insert(node.at("id").get<size_t>());
+    used_ids[node.at("role")].push_back(window.at("used_ids"));
     period = std::max(period, window.at("period").get<double>());
     for (const auto& [name, bound] : {std::pair{"inner", &Bounds::lower}, {"outer", &Bounds::upper}}) {
       for (const auto& [prefix, stages] : window.at(name).items()) {
@@ -48,6 +51,13 @@ struct Window {
             bound == &Bounds::lower ? std::max(counts.tapped.lower, tapped) : counts.tapped.upper + tapped;
       }
     }
+  }
+
+  /// Returns whether the counts include every node of `role` that may have had traffic. A node that is not ready names
+  /// all nodes, so the knowledge of one suffices.
+  bool is_complete(const std::string& role) {
+    return std::ranges::any_of(used_ids[role],
+                               [&](const auto& ids) { return std::ranges::includes(reporting_ids, ids); });
   }
 
   /// Returns the share of `seen_count` that `other_count` lacks, or 0 if that is not significant.
@@ -76,17 +86,14 @@ void add_mismatch(std::vector<TrafficMismatch>& mismatches, TrafficMismatch adde
 
 TrafficComparison compare_traffic(const json& nodes) {
   std::map<std::string, Window> windows;
-  std::map<std::string, size_t> node_counts;
   for (const json& node : nodes) {
-    ++node_counts[node.at("role")];
     if (!node.contains("prefix_traffic")) continue;
-    for (const auto& [length, window] : node.at("prefix_traffic").items())
-      windows[length].add_node(node.at("role"), window);
+    for (const auto& [length, window] : node.at("prefix_traffic").items()) windows[length].add_node(node, window);
   }
   TrafficComparison result;
   for (auto& [length, window] : windows) {
-    const bool has_all_filters = window.node_counts["filter"] == node_counts["filter"];
-    const bool has_all_trackers = window.node_counts["tracker"] == node_counts["tracker"];
+    const bool has_all_filters = window.is_complete("filter");
+    const bool has_all_trackers = window.is_complete("tracker");
     bool has_unfiltered_prefix = false;
     double received_count = 0;
     for (const auto& [prefix, counts] : window.prefixes) {

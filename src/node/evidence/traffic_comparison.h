@@ -20,7 +20,7 @@ struct TrafficComparison {
 };
 
 /// Compares the PrefixTraffic windows in the status of every node. A packet counts as missing from a role only if every
-/// node of that role reports the window, and neither timing nor sampling explains the difference.
+/// node of that role that was in use reports the window, and neither timing nor sampling explains the difference.
 TrafficComparison compare_traffic(const nlohmann::json& nodes);
 
 }  // namespace seawall

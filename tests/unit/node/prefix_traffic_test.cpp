@@ -22,12 +22,15 @@ constexpr const char* kServer = "198.51.100.7";
 constexpr const char* kNestedServer = "198.51.100.200";
 
 struct TestNode {
-  explicit TestNode(Role node_role) : role(node_role), traffic(role, {&sampler}) {}
+  TestNode(size_t node_id, Role node_role, uint64_t used_bits)
+      : id(node_id), role(node_role), used_nodes(used_bits), traffic(role, {&sampler}) {}
 
+  size_t id;
   Role role;
+  replication::NodeSet used_nodes;
   AddressSampler sampler;
   PrefixTraffic traffic;
-  uint64_t gap_count = 0;
+  uint64_t loss_count = 0;
 };
 
 /// One filter and two trackers, on a simulated clock.
@@ -49,7 +52,7 @@ class PrefixTrafficTest : public testing::Test {
       add_traffic();
       now += PrefixTraffic::kReadInterval;
       for (TestNode* node : {&filter, &tracker, &other_tracker})
-        node->traffic.read_samples(&rules, node->gap_count, now);
+        node->traffic.read_samples(&rules, node->loss_count, node->used_nodes, now);
       if (!is_healthy) continue;
       const TrafficComparison comparison = compare_nodes();
       ASSERT_THAT(comparison.unfiltered, IsEmpty());
@@ -60,7 +63,8 @@ class PrefixTrafficTest : public testing::Test {
   TrafficComparison compare_nodes() {
     auto nodes = nlohmann::json::array();
     for (const TestNode* node : {&filter, &tracker, &other_tracker}) {
-      nodes.push_back({{"role", to_string(node->role)}, {"prefix_traffic", node->traffic.format_windows(now)}});
+      nodes.push_back(
+          {{"id", node->id}, {"role", to_string(node->role)}, {"prefix_traffic", node->traffic.format_windows(now)}});
     }
     return compare_traffic(nodes);
   }
@@ -69,9 +73,9 @@ class PrefixTrafficTest : public testing::Test {
       protected = [{prefix = "198.51.100.0/24"}, {prefix = "198.51.100.128/25"}])",
                                                 "test")};
   Instant now = Instant() + 1h;
-  TestNode filter{Role::kFilter};
-  TestNode tracker{Role::kTracker};
-  TestNode other_tracker{Role::kTracker};
+  TestNode filter{0, Role::kFilter, 0b001};
+  TestNode tracker{1, Role::kTracker, 0b110};
+  TestNode other_tracker{2, Role::kTracker, 0b110};
 };
 
 TEST_F(PrefixTrafficTest, NamesOnlyThePrefixOfWhichAQuarterBypassesTheFilters) {
@@ -123,10 +127,20 @@ TEST_F(PrefixTrafficTest, AcceptsABurstThatTheMirrorDeliversEarlierOrLater) {
   run_for(35s, [] {}, /*is_healthy=*/true);
 }
 
+TEST_F(PrefixTrafficTest, WaitsForASilentFilterOnlyWhileItWasInUse) {
+  const auto add_traffic = [&] { add_packets(tracker, kMirrored, 100); };
+  filter.used_nodes.set(3);
+  run_for(40s, add_traffic, /*is_healthy=*/true);
+  filter.used_nodes.reset(3);
+  run_for(8s, add_traffic, /*is_healthy=*/true);
+  run_for(2s, add_traffic);
+  EXPECT_TRUE(compare_nodes().are_filters_unused);
+}
+
 TEST_F(PrefixTrafficTest, ClaimsNothingFromIncompleteCounts) {
   const auto add_traffic = [&] {
     add_packets(tracker, kMirrored, 100);
-    ++filter.gap_count;
+    ++filter.loss_count;
   };
   run_for(40s, add_traffic, /*is_healthy=*/true);
 }
