@@ -132,12 +132,25 @@ void ForwardingChecker::check_sessions(const Node& filter) {
 
 void ForwardingChecker::check_inserts() {
   const Duration now = world_.get_time();
-  const auto is_cut_off_and_used = [&](const Node& filter) {
-    const auto is_linked_voter = [&](const Node& node) {
-      return node.is_voter() && !world_.network.is_cut(filter.get_id(), node.get_id(), now);
+  const auto is_cut_off = [&](const Node& node) {
+    const auto is_linked_voter = [&](const Node& other) {
+      return other.is_voter() && !world_.network.is_cut(node.get_id(), other.get_id(), now);
     };
-    return usage_.get_state(filter) == FilterUsage::State::kDegraded &&
-           std::ranges::count_if(world_.nodes, is_linked_voter) < 2;
+    return std::ranges::count_if(world_.nodes, is_linked_voter) < 2;
+  };
+  // Beside a router that the voters see, one with sessions only to cut-off nodes looks like a router that is off.
+  RouterMask visible_routers;
+  for (size_t router = 0; world_.scenario.router_count > 1 && router < world_.scenario.router_count; ++router) {
+    visible_routers[router] = std::ranges::any_of(world_.nodes, [&](const Node& node) {
+      return router_.get_known_health(router, node.get_id()) != Health::kDown && !is_cut_off(node);
+    });
+  }
+  NodeMask visibly_used_filters = visible_routers.any() ? NodeMask() : ~NodeMask();
+  for_each_index(visible_routers,
+                 [&](size_t router) { visibly_used_filters |= router_.get_nodes_in_use(router, true); });
+  const auto is_cut_off_and_used = [&](const Node& filter) {
+    return usage_.get_state(filter) == FilterUsage::State::kDegraded && visibly_used_filters[filter.get_id()] &&
+           is_cut_off(filter);
   };
   if (std::ranges::none_of(world_.nodes, is_cut_off_and_used)) ready_time_ = now;
   ready_time_ =

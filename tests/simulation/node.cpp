@@ -185,16 +185,15 @@ void Node::set_routing(const replication::Routing& routing) {
   post_call([routing](Replica& replica, Instant now) { replica.on_routing_changed(routing, now); });
 }
 
-void Node::record_session_failure(size_t router, Health health) {
+void Node::record_session_failure(Health health) {
   if (!process_) return;
-  RouterSessions& sessions = process_->router_sessions.at(router);
-  sessions.usable_failure_time = read_local_clock();
-  if (health == Health::kReady) sessions.ready_failure_time = read_local_clock();
+  process_->usable_failure_time = read_local_clock();
+  if (health == Health::kReady) process_->ready_failure_time = read_local_clock();
   is_clock_stop_noticed_ |= health == Health::kReady && world_.get_time() <= clock_stopped_until_;
 }
 
 void Node::record_session_state(size_t router, Health health) {
-  if (process_) process_->router_sessions.at(router).health = health;
+  if (process_) process_->session_healths.at(router) = health;
 }
 
 void Node::pause_process(Duration end, bool stops_clock) {
@@ -231,11 +230,11 @@ bool Node::are_workers_running() const {
 
 Health Node::get_health(size_t router) const {
   if (!are_workers_running()) return Health::kDown;
-  const RouterSessions& sessions = process_->router_sessions.at(router);
+  const Health session_health = process_->session_healths.at(router);
   const Health health = process_->lease.get_health(read_local_clock());
-  const Instant failure_time = health == Health::kReady ? sessions.ready_failure_time : sessions.usable_failure_time;
-  const bool is_held = health > sessions.health && !process_->lease.is_accurate_after(failure_time, read_local_clock());
-  return is_held ? sessions.health : health;
+  const Instant failure_time = health == Health::kReady ? process_->ready_failure_time : process_->usable_failure_time;
+  const bool is_held = health > session_health && !process_->lease.is_accurate_after(failure_time, read_local_clock());
+  return is_held ? session_health : health;
 }
 
 Health Node::get_health() const {

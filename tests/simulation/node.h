@@ -37,7 +37,7 @@ class Node final : private replication::Environment {
   /// Reports the state of the ready address's BFD session to the replica if it has changed.
   void set_routing(const replication::Routing& routing);
   /// The BFD sessions for `health` and below are down although the node has not withdrawn.
-  void record_session_failure(size_t router, replication::Health health);
+  void record_session_failure(replication::Health health);
   /// The BFD sessions for `health` and below are up. The others come up only while the lease permits it.
   void record_session_state(size_t router, replication::Health health);
   void pause_process(Duration end, bool stops_clock);
@@ -108,12 +108,6 @@ class Node final : private replication::Environment {
   };
 
   /// The two BFD sessions with one router.
-  struct RouterSessions {
-    Instant usable_failure_time = Instant::min();
-    Instant ready_failure_time = Instant::min();
-    replication::Health health = replication::Health::kDown;
-  };
-
   struct Process {
     explicit Process(const TableOptions& options) : table(options) {}
 
@@ -131,7 +125,9 @@ class Node final : private replication::Environment {
     Duration repeated_request_time = -kForever;
     NodeId donor = 0;
     SessionMask damaged_sessions;
-    std::array<RouterSessions, kRouterCapacity> router_sessions;
+    std::array<replication::Health, kRouterCapacity> session_healths{};
+    Instant usable_failure_time = Instant::min();
+    Instant ready_failure_time = Instant::min();
     uint64_t running_rule_version = 0;
     Instant last_packet_time = Instant::min();
     Instant timer_deadline = Instant::min();

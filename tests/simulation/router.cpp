@@ -40,7 +40,7 @@ void Router::advance_path(Node& node, size_t router, replication::Routing& routi
   const bool is_cut = now < node.router_cut_until.at(router);
   Path& path = paths_[node.get_id()][router];
   // A paused node learns of the failure when it resumes.
-  if (path.failed_health != Health::kDown) node.record_session_failure(router, path.failed_health);
+  if (path.failed_health != Health::kDown) node.record_session_failure(path.failed_health);
   if (!node.is_alive() || node.are_workers_running()) path.failed_health = Health::kDown;
   node.record_session_state(router, path.is_stale ? Health::kDown : path.known_health);
   path.signalled_health = node.get_health(router);

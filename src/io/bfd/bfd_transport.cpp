@@ -38,7 +38,6 @@ struct Peer {
   BfdSender sender;
   bfd::Session session;
   bool is_up = false;
-  Instant failure_time = Instant::min();
 };
 
 /// The sessions of one BfdEndpoint.
@@ -118,13 +117,13 @@ class EndpointSessions {
   }
 
   bool is_held(const Peer& peer) const {
-    return !peer.is_up && endpoint_.may_recover && !endpoint_.may_recover(peer.failure_time);
+    return !peer.is_up && endpoint_.may_recover && !endpoint_.may_recover(failure_time_);
   }
 
-  void hold_if_failed(Peer& peer) const {
+  void hold_if_failed(Peer& peer) {
     if (!endpoint_.may_recover || !peer.is_up || peer.session.get_state() == bfd::State::kUp) return;
-    peer.failure_time = read_clock();
-    peer.session.set_enabled(false, peer.failure_time);
+    failure_time_ = read_clock();
+    peer.session.set_enabled(false, failure_time_);
   }
 
   void publish_state(Instant now) {
@@ -149,6 +148,8 @@ class EndpointSessions {
   BfdEndpoint endpoint_;
   BfdReceiver receiver_;
   std::map<Endpoint, Peer> peers_;
+  /// Of any session: a router whose session was already down cannot notice a pause of this node.
+  Instant failure_time_ = Instant::min();
   Instant due_time_ = Instant::max();  ///< When the next call of send_packets is due.
   std::atomic<uint64_t> up_peers_ = 0;
   std::atomic<Duration> detection_time_{};

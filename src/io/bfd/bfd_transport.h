@@ -21,8 +21,8 @@ struct BfdEndpoint {
   std::function<bool(size_t peer_index)> is_healthy_for_peer;
   /// Optional; called when the session with `peer_addresses[peer_index]` enters or leaves the Up state.
   std::function<void(size_t peer_index, bool is_up)> on_session_change;
-  /// Optional. A session enters the Up state only while this returns true. `failure_time` is when it last left that
-  /// state although the endpoint was healthy, or Instant::min().
+  /// Optional. A session enters the Up state only while this returns true. `failure_time` is when any session of
+  /// the endpoint last left that state although the endpoint was healthy, or Instant::min().
   std::function<bool(Instant failure_time)> may_recover;
   /// Optional. While the endpoint is healthy, returns when that ends unless it is renewed. The thread then sleeps
   /// until that instant at most, instead of polling; an earlier end needs `notify_health_change`.

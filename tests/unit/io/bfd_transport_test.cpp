@@ -145,6 +145,30 @@ TEST(BfdTransport, FailedSessionStaysDownUntilItMayRecover) {
   EXPECT_TRUE(wait_until([&] { return std::popcount(router.get_state(0).up_peers) == 1; }));
 }
 
+TEST(BfdTransport, FailureOfOneSessionHoldsTheOthersThatAreDown) {
+  std::array<std::atomic<bool>, 2> is_router_healthy{true, false};
+  std::atomic<int> refusal_count = 0;
+  const BfdTransport routers({{make_address(1), {make_address(2)}, [&] { return is_router_healthy[0].load(); }},
+                              {make_address(3), {make_address(2)}, [&] { return is_router_healthy[1].load(); }}},
+                             kTiming);
+  const auto may_recover = [&](Instant failure_time) {
+    refusal_count += failure_time != Instant::min() ? 1 : 0;
+    return failure_time == Instant::min();
+  };
+  const BfdTransport node({{.local_address = make_address(2),
+                            .peer_addresses = {make_address(1), make_address(3)},
+                            .may_recover = may_recover}},
+                          kTiming);
+  ASSERT_TRUE(wait_until([&] { return node.get_state(0).up_peers == 1; }));
+
+  is_router_healthy[0] = false;
+  ASSERT_TRUE(wait_until([&] { return node.get_state(0).up_peers == 0; }));
+  is_router_healthy[1] = true;
+  refusal_count = 0;
+  ASSERT_TRUE(wait_until([&] { return refusal_count > 100; }));
+  EXPECT_EQ(routers.get_state(1).up_peers, 0);
+}
+
 TEST(BfdTransport, SleepsUntilTheHealthDeadlineAndThenWithdraws) {
   std::atomic<Instant> deadline = Instant::max();
   std::atomic<int> healthy_query_count = 0;

@@ -44,7 +44,7 @@ TEST(Campaign, ThousandSeedsHaveNoViolation) {
   EXPECT_GT(result.establishment_count, 40'000);
 }
 
-// With these, each fault pattern of release 0.1.0 gets as many seeds as it had among that release's thousand.
+// With these, each fault pattern of commit 1fad856 gets as many seeds as it had among that release's thousand.
 TEST(Campaign, FurtherSeedsHaveNoViolation) {
   const CampaignResult result = run_campaign(
       {.first_seed = 1601, .seed_count = 2200, .thread_count = std::max(1U, std::thread::hardware_concurrency())});
@@ -59,6 +59,11 @@ TEST(Campaign, SeedsWithTwoRoutersAndRestoresHaveNoViolation) {
   EXPECT_EQ(result.violating_run_count, 0) << format_campaign(result);
   EXPECT_GT(result.restore_count, 10);
   EXPECT_LT(result.invalid_run_count, 100);
+}
+
+// Only the router whose session is up notices the pause.
+TEST(Campaign, FilterWhoseClockStoppedCatchesUpBeforeAnotherRouterUsesIt) {
+  expect_no_violation(extend_scenario(generate_scenario(2445), true), "pause-with-clock {5}");
 }
 
 // Filter 6 diverges when it resumes, and then reads the batches of 12 s before its snapshot starts.
