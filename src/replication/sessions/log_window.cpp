@@ -15,6 +15,10 @@ constexpr Duration kPeakDuration = std::chrono::seconds(1);
 /// The log is congested for kCongestionDuration after most filters have taken this long for a batch.
 constexpr Duration kCongestionDelay = kCurrentLease / 2;
 constexpr Duration kCongestionDuration = std::chrono::seconds(2);
+/// A congested log's window is halved for kQueueingDuration after they have taken this long. That leaves most of the
+/// lease to TCP's recovery from a loss.
+constexpr Duration kQueueingDelay = std::chrono::milliseconds(45);
+constexpr Duration kQueueingDuration = std::chrono::milliseconds(100);
 /// The window's minimum, as a fraction of a chunk.
 constexpr size_t kUncongestedChunkDivisor = 2;
 constexpr size_t kCongestedChunkDivisor = 16;
@@ -72,7 +76,9 @@ void LogWindow::update_window() {
   update_time_ = now;
   const AppliedIndexes indexes = find_applied_indexes();
   const auto oldest = std::ranges::upper_bound(unapplied_, indexes.by_most, {}, &EntryRun::index);
-  if (oldest != unapplied_.end() && clock_.has_elapsed(oldest->time, kCongestionDelay)) congestion_time_ = now;
+  const Duration delay = oldest == unapplied_.end() ? Duration{} : now - oldest->time;
+  if (delay >= kQueueingDelay) queueing_time_ = now;
+  if (delay >= kCongestionDelay) congestion_time_ = now;
   const bool is_congested = clock_.is_recent(congestion_time_, kCongestionDuration);
   release_entries(is_congested ? indexes.by_all_ready : indexes.by_most);
 
@@ -80,7 +86,8 @@ void LogWindow::update_window() {
     peak_bytes_ = applied_bytes_;
     peak_time_ = now;
   }
-  window_bytes_ = is_congested ? chunk_bytes_ / kCongestedChunkDivisor + applied_bytes_
+  const size_t congested_bytes = applied_bytes_ / (clock_.is_recent(queueing_time_, kQueueingDuration) ? 2 : 1);
+  window_bytes_ = is_congested ? chunk_bytes_ / kCongestedChunkDivisor + congested_bytes
                                : std::max(chunk_bytes_ / kUncongestedChunkDivisor, peak_bytes_ * 3 / 2);
 }
 

@@ -50,6 +50,7 @@ class LogWindow {
   size_t peak_bytes_ = 0;
   Instant peak_time_ = kNever;
   Instant congestion_time_ = kNever;
+  Instant queueing_time_ = kNever;
   Instant update_time_ = kNever;
   size_t window_bytes_ = 0;
 };

@@ -1,0 +1,61 @@
+# Withdrawals under overload and partial failure
+
+## Problem
+
+Routers use only `ready` filters, however few. Three faults of 6a3d1eb came from that:
+
+- The log ran ahead of the filters. With 1% loss, a round trip of 10 ms and a continuous import, four filters left `ready` 221 times in 20 s,
+  and one carried the site for 1,353 ms. In the ramp of `flood-heavy`, all three left within 0.1 s.
+- A filter with a tenth of its core stayed `ready`, and lost packets for 3,952 ms of 10 s.
+- A filter whose replication thread hung stayed `degraded`, and dropped the sessions established since.
+
+## Keeping the lease
+
+| Option | Result |
+|---|---|
+| A connection of their own for polls | Rejected on paper. The lease needs the filter to *apply* what the reply names, and that is in the stream. |
+| A longer lease, with commits that wait for every leaseholder | Rejected on paper. Each filter's crash would stop all joins for a lease. |
+| A lower minimum retransmission timeout | Not tried: the socket option needs Linux 6.15 |
+| The primary limits the entries that the filters have yet to apply | Chosen |
+
+Each row adds to the one above, and is one run of 20 s in the setting above, on 4 shared cores.
+
+| Variant | Withdrawals | One filter alone, ms | Joins over 250 ms, of about 500 | Imports/s |
+|---|---|---|---|---|
+| 6a3d1eb | 221 | 1,353 | 81 | 12,000 |
+| A window of 64 KiB plus twice the peak per 50 ms; once the filters are 60 ms late, 8 KiB plus the last 50 ms | 29 | 0 | 363 | 9,000 |
+| Joins before adoptions at the primary | 28 | 22 | 60 | 6,000 |
+| 1.5 times the peak, at least 64 KiB; early polls while the rate rises | 54 | 0 | 38 | 9,000 |
+| A tracker paces its adoptions by the primary's answers | 71 | 16 | 4 | 9,000 |
+| The congested window is halved after a delay of 45 ms | 2 | 0 | 0 | 6,000 |
+
+What went wrong on the way:
+
+- The window alone moved the backlog into the primary's one queue, where joins waited behind the import.
+- The importing tracker was a backup. Its submissions filled its connection to the primary, and delayed its polls and its joins by up to 2.4 s.
+- With twice the peak, a saturated link holds 100 ms of log, which is the whole lease. The smaller factor slowed the window's growth from idle: 27,648 of
+  40,000 sessions arrived within 50 ms. Filters therefore poll early while their rate of changes rises.
+- A congested window of 60% of the last 50 ms had 1 withdrawal. It was dropped because feedback from 16 busy filters can take over 30 ms, and the window would then collapse on a healthy site.
+
+The cost is half of the import rate on such a link.
+
+## Slow and flapping nodes
+
+A filter cannot tell from its own queue whether it is slow or the whole site is flooded, and a flood that is one outer flow moves to the next filter when
+it withdraws. So a voter's reply names the nodes that routers use and those with a backlog, and at most a quarter of a role waits.
+With a tenth of its core for 10 s, a filter withdrew 5 times and lost no packet.
+
+Holding a node is harmful when all flap, as on a lossy network: the next brief withdrawal would leave half of four filters. A flapping node therefore waits only
+while the others have been stable. The count is in memory, so a crash loop is left to the supervisor.
+
+## A hung replication thread
+
+| Option | Result |
+|---|---|
+| A deadline for serving | Rejected on paper: one busy core that all replication threads share would take the whole site down |
+| That deadline only if the last lease saw another filter | The same, since the others stall at the same time |
+| The soft-state thread asks the other filters | Chosen. It costs nothing until a thread hangs. |
+
+## What remains
+
+A stall of 40 ms of one filter or its router still ends a BFD session, because it looks like the failure that must be detected within 60 ms.
