@@ -27,6 +27,10 @@ Look-ups used to make their resolver a known address through their sessions. The
 At a closed ephemeral port, the order of arrival decides without a wait. An error towards the remote costs only the session, because hints
 continue while the server sends.
 
+A lost or late mirror copy makes an answer look unprompted. A first version let every expected reply past all `deny` rules, and the
+independent check then saw a half-open flow pass one. Only the rules that name sources are skipped now: they say who may not start
+a flow, whereas the others describe packets that no server should get.
+
 ## Idle connections
 
 The first keepalive comes after 2 hours, and a TCP session expires after 15 minutes.

@@ -275,15 +275,35 @@ void Filter::cap_sessions(const rules::RuleSet& rules) {
     }
     rule_counters_.count_match(verdict.rule_index, position - first_position);
   }
-  if (!state_.contacted_pairs.is_empty(now)) exempt_expected_replies({matched.data(), matched_count}, now);
+  if (!state_.contacted_pairs.is_empty(now))
+    exempt_expected_replies({matched.data(), matched_count}, rules, filters_in_use, now);
 }
 
-[[gnu::noinline]] void Filter::exempt_expected_replies(std::span<const Packet* const> packets, FlowCache::Time now) {
-  const EntryPrefilter prefilter = state_.hint_prefilter;  // A copy, which the store below cannot alias.
+[[gnu::noinline]] void Filter::exempt_expected_replies(std::span<const Packet* const> packets,
+                                                       const rules::RuleSet& rules, uint32_t filters_in_use,
+                                                       FlowCache::Time now) {
+  const auto denies_sources = [&rules](uint32_t rule_index) {
+    const rules::Rule& rule = rules.get_rules()[rule_index];
+    return rule.action == rules::Action::kDeny && !rule.match.source.matches_all();
+  };
+  const EntryPrefilter prefilter = state_.hint_prefilter;  // A copy, which the stores below cannot alias.
   for (const Packet* packet : packets) {
     const PacketState& state = get_state(*packet);
-    if (prefilter.may_contain(state.flow_hash, now) && verdicts_[state.index].reason == Reason::kDenyRule &&
-        packet->has_ports() && state_.flow_cache.locate_flow(state.flow_hash).expects_reply(now)) [[unlikely]] {
+    if (!prefilter.may_contain(state.flow_hash, now)) [[likely]] {
+      continue;
+    }
+    const Verdict denial = verdicts_[state.index];
+    if (denial.reason != Reason::kDenyRule || !denies_sources(denial.rule_index) || !packet->has_ports() ||
+        !state_.flow_cache.locate_flow(state.flow_hash).expects_reply(now)) {
+      continue;
+    }
+    Verdict verdict;
+    if (rules.visit_rules(*packet, [&](uint32_t index) {
+          return index > denial.rule_index && !denies_sources(index) &&
+                 apply_rule(rules, index, filters_in_use, verdict);
+        })) {
+      set_verdict(*packet, apply_mode(verdict, state.prefix));
+    } else {
       misses_[miss_count_++] = packet;
     }
   }

@@ -110,8 +110,9 @@ class Filter {
   void cap_sessions(const rules::RuleSet& rules);
   void check_addresses(const rules::RuleSet& rules);
   void apply_rules(const rules::RuleSet& rules, uint32_t filters_in_use, FlowCache::Time now);
-  /// Returns the denied ones of `packets` that answer a server's own request to misses_.
-  void exempt_expected_replies(std::span<const Packet* const> packets, FlowCache::Time now);
+  /// Continues with those of `packets` that a rule denies by their source, if they answer a server's own request.
+  void exempt_expected_replies(std::span<const Packet* const> packets, const rules::RuleSet& rules,
+                               uint32_t filters_in_use, FlowCache::Time now);
   void refuse_first_attempts(const RefusalCache& cache, Instant now);
   void admit_packets(const rules::RuleSet& rules);
   void count_verdicts(std::span<const Verdict> verdicts);

@@ -9,7 +9,7 @@ void add_hint(TestFilter& test, const PacketSpec& packet, HintKind kind) {
   test.state.add_hints(std::array{Hint{TestFilter::make_key(packet), kind}}, test.context.now);
 }
 
-TEST(ExpectedReply, PassesAtAnyPortForFiveSecondsDespiteADenyRuleButNotABlockRule) {
+TEST(ExpectedReply, PassesAtAnyPortForFiveSecondsDespiteADeniedSourceButNoOtherRule) {
   for (const PacketSpec& reply : {make_udp(kPlayer, 123, kServer, 123), make_udp(kPlayer, 53, kServer, 40000),
                                   make_tcp(kPlayer, 443, kTcpSyn | kTcpAck, kServer, 20000)}) {
     const std::string limits = "[limits.default]\nreply_packets_per_second = 0\nsyn_ack_packets_per_second = 0";
@@ -21,6 +21,8 @@ TEST(ExpectedReply, PassesAtAnyPortForFiveSecondsDespiteADenyRuleButNotABlockRul
     test.push_rules("[[rule]]\naction = 'deny'\nsource = '198.51.100.1'");
     EXPECT_EQ(test.get_reason(reply), Reason::kExpectedReply);
     EXPECT_EQ(test.get_reason(make_udp(kPlayer, 5000)), Reason::kDenyRule) << "another flow of the address";
+    test.push_rules("[[rule]]\naction = 'deny'\nsource = '198.51.100.1'\n[[rule]]\naction = 'deny'\nttl = 64");
+    EXPECT_EQ(test.classify_packet(reply), (Verdict{.reason = Reason::kDenyRule, .rule_index = 1}));
     test.push_rules("[[rule]]\naction = 'block'\nsource = '198.51.100.1'");
     EXPECT_EQ(test.get_reason(reply), Reason::kBlockRule);
     test.context.now += 250ms;
