@@ -85,9 +85,16 @@ const Node* ForwardingChecker::find_holder(const Node& filter, size_t index) con
 }
 
 bool ForwardingChecker::is_loading_after_isolation(const Node& filter, size_t index) const {
+  // A filter replaces another only at the routers with which it has a session.
+  const auto can_replace = [&](const Node& node) {
+    for (size_t router = 0; router < world_.scenario.router_count; ++router) {
+      const bool uses_filter = router_.get_nodes_in_use(router, true)[filter.get_id()];
+      if (uses_filter && router_.get_known_health(router, node.get_id()) == Health::kDown) return false;
+    }
+    return usage_.takes_traffic(node);
+  };
   const auto get_forwarding_time = [&](const Node& node) {
-    return usage_.takes_traffic(node) ? std::max(registry_.get_holding_time(node, index), usage_.get_down_time(node))
-                                      : kForever;
+    return can_replace(node) ? std::max(registry_.get_holding_time(node, index), usage_.get_down_time(node)) : kForever;
   };
   const Isolation& isolation = isolations_.at(filter.get_id());
   return filter.is_loading() &&

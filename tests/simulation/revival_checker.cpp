@@ -15,8 +15,12 @@ void RevivalChecker::on_packet_seen(const Node& node, size_t index) {
 
 void RevivalChecker::on_table_sampled(const Node& node, const TableSample& previous) {
   unsampled_packets_.at(node.get_id()).reset();
-  if (node.get_health() != replication::Health::kReady) return;
   const TableSample& sample = node.get_sample();
+  for_each_index(previous.live & ~sample.visible, [&](size_t index) {
+    const Tick value = previous.values[index].active_until;
+    if (first_expiries_[index].first < value) first_expiries_[index] = {value, world_.get_time()};
+  });
+  if (node.get_health() != replication::Health::kReady) return;
   for_each_index(sample.live & expired_, [&](size_t index) {
     if (sample.values[index].active_until <= expired_ticks_[index]) return;
     if (world_.get_time() < submission_deadlines_[index]) {
@@ -31,8 +35,9 @@ void RevivalChecker::on_table_sampled(const Node& node, const TableSample& previ
   for_each_index(previous.live & ~sample.visible & ~unreported, [&](size_t index) {
     const SessionRecord& record = registry_.get_record(index);
     if (previous.values[index].active_until != record.highest_active_until) return;
-    // A tracker that expired the session a moment earlier has since seen a packet, and has submitted it anew.
-    const bool is_resubmitted = record.submission_time && world_.get_time() < *record.submission_time + 120ms;
+    // A tracker that expired the session earlier has since seen a packet, and has submitted it anew.
+    const bool is_resubmitted =
+        record.submission_time >= std::min(world_.get_time() - 120ms, first_expiries_[index].second);
     submission_deadlines_[index] = is_resubmitted ? *record.submission_time + kResendTime : Duration{};
     expired_[index] = true;
     expired_ticks_[index] = previous.values[index].active_until;

@@ -10,6 +10,17 @@ namespace {
 constexpr Duration kConditionInterval = 20ms;
 constexpr Duration kRecoveryTimeout = 10s;
 
+/// The longest backoff of a node that the routers have lost repeatedly, on the slowest clock.
+constexpr Duration kBackoffMax = 36s;
+
+bool is_ready_or_dead(const Node& node) { return !node.is_alive() || node.get_health() == replication::Health::kReady; }
+
+bool is_in_backoff(const Node& node) {
+  if (!node.is_alive()) return false;
+  const std::string reason = node.get_status().unready_reason;
+  return reason.find("backoff") != std::string::npos || reason.find("probation") != std::string::npos;
+}
+
 bool runs_active_rules(const Node& node) {
   return !node.is_alive() || node.get_running_rule_version() >= node.get_status().active_rule_version;
 }
@@ -112,7 +123,16 @@ bool Simulation::run_until_converged(Duration timeout) {
     return world_.get_time() >= unstable_time + get_stable_duration() &&
            std::ranges::all_of(world_.nodes, runs_active_rules);
   };
-  return run_until(is_stable, timeout + get_stable_duration(), "convergence") && !administrator_.has_restored();
+  // A documented backoff after repeated failures may outlast `timeout`, but only while all other nodes are ready.
+  const auto has_only_backoffs = [this] {
+    const auto is_excused = [](const Node& node) { return is_ready_or_dead(node) || is_in_backoff(node); };
+    return world_.scenario.postpones_faults && std::ranges::any_of(world_.nodes, is_in_backoff) &&
+           std::ranges::all_of(world_.nodes, is_excused);
+  };
+  return run_until([&] { return is_stable() || has_only_backoffs(); }, timeout + get_stable_duration(),
+                   "convergence") &&
+         (!has_only_backoffs() || run_until(is_stable, kBackoffMax + get_stable_duration(), "the end of a backoff")) &&
+         !administrator_.has_restored();
 }
 
 Duration Simulation::get_stable_duration() const {
@@ -121,10 +141,7 @@ Duration Simulation::get_stable_duration() const {
 }
 
 bool Simulation::is_converged() const {
-  const auto is_ready = [](const Node& node) {
-    return !node.is_alive() || node.get_health() == replication::Health::kReady;
-  };
-  if (administrator_.is_busy() || !std::ranges::all_of(world_.nodes, is_ready)) return false;
+  if (administrator_.is_busy() || !std::ranges::all_of(world_.nodes, is_ready_or_dead)) return false;
   size_t primary_count = 0;
   for (const Node& node : world_.nodes) {
     if (!node.is_alive()) continue;

@@ -23,8 +23,10 @@ bool InsertGate::may_route_to_stale_filter() const {
   Routing combined;
   RouterSet running_routers = 0;
   for (const RosterEntry& node : peers_.get_roster().nodes) {
-    if (is_polling(node.id))
-      running_routers |= peers_.get_peer(node.id).summary.routing.value_or(Routing{}).usable_routers;
+    if (!is_polling(node.id)) continue;
+    const Routing routing = peers_.get_peer(node.id).summary.routing.value_or(Routing{});
+    running_routers |= routing.usable_routers;
+    if (node.kind == NodeKind::kFilter) combined.listed_routers |= routing.listed_routers;
   }
   bool has_stale_filter = false;
   for (const NodeId filter : peers_.get_filters()) {
@@ -32,11 +34,11 @@ bool InsertGate::may_route_to_stale_filter() const {
     const Summary& summary = peers_.get_peer(filter).summary;
     const Routing routing = summary.routing.value_or(Routing{});
     if (!is_polling(filter)) {
-      // A silent filter may still have its session with any router that runs.
-      combined.usable_routers |= routing.usable_routers & running_routers;
+      // A silent filter may have a session with any router that runs, even one that it has never reported.
+      const RouterSet possible_routers = routing.usable_routers | (summary.is_draining ? 0 : combined.listed_routers);
+      combined.usable_routers |= possible_routers & running_routers;
       continue;
     }
-    combined.listed_routers |= routing.listed_routers;
     combined.usable_routers |= routing.usable_routers;
     if (summary.health == Health::kReady) combined.ready_routers |= routing.ready_routers;
   }

@@ -66,6 +66,12 @@ TEST(Campaign, FilterWhoseClockStoppedCatchesUpBeforeAnotherRouterUsesIt) {
   expect_no_violation(extend_scenario(generate_scenario(2445), true), "pause-with-clock {5}");
 }
 
+// The primary has never heard a cut-off filter's session with the router that later uses only that filter.
+TEST(Campaign, InsertsWaitForACutOffFilterAtARouterThatItHasNotReported) {
+  expect_no_violation(extend_scenario(generate_scenario(101'224), true), "cut-router {1,3,4} start=4554");
+  expect_no_violation(extend_scenario(generate_scenario(101'973), true), "cut-router {1,2,3,5} start=12184");
+}
+
 // Filter 6 diverges when it resumes, and then reads the batches of 12 s before its snapshot starts.
 TEST(Campaign, NodesWhoseClocksStoppedReviveNoSession) {
   expect_no_violation(generate_scenario(51'010'839), "pause-with-clock {1,5,6}");
