@@ -14,9 +14,9 @@ namespace seawall::filter {
 /// One worker's way of taking tokens.
 ///
 /// A better priority tolerates more debt than a worse one, so each gets only what the better ones leave, and all
-/// together stay within the one rate. A burst is 0.3 s of the rate without a rank, and at most 0.5625 s or 8 tokens
-/// more with one. The promised bound is 1 s. The rest covers a filter that comes into use, which adds only the 0.2625 s
-/// that separate the ranks, and the 120 ms for which the others may not know of it.
+/// together stay within the one rate. A burst is 0.3 s of the rate without a rank, and 0.5625 s with one. The promised
+/// bound is 1 s. The rest covers a filter that comes into use, which adds only the 0.2625 s that separate the ranks,
+/// and the 120 ms for which the others may not know of it. Below 100 tokens per second, the ranks are further apart.
 ///
 /// A packet may need tokens of several buckets. add_charge only reads, and commit_charges takes them all, so a refusal
 /// writes nothing and wastes no token.
@@ -52,7 +52,9 @@ class Limiter {
     const BucketTime cost_max = token_count == 1 ? token_cost : std::min(token_cost, kBucketSecond) * UINT16_MAX;
     const BucketTime debt = read_debt(bucket, cost_max);
     TokenBucket* reserve = nullptr;
-    if (priority.rank == Rank::kInvalid || debt > compute_tolerance(token_cost, get_level(priority))) {
+    const BucketTime headroom =
+        priority.rank == Rank::kInvalid ? -1 : compute_tolerance(token_cost, get_level(priority)) - debt;
+    if (headroom < 0) {
       if (priority.rank == Rank::kVerified || priority.rank == Rank::kUnranked) return discard_charges();
       reserve = &bucket.reserves[static_cast<size_t>(std::min(priority.rank, Rank::kOverAllowance)) - 1];
       if (read_debt(*reserve, cost_max * kReserveDivisor) >
@@ -63,7 +65,8 @@ class Limiter {
     }
     SEAWALL_ASSERT(charge_count_ < charges_.size());
     charges_[charge_count_++] = {&bucket.total, reserve,
-                                 token_count == 1 ? token_cost : compute_cost(rate, filters_in_use_, token_count)};
+                                 token_count == 1 ? token_cost : compute_cost(rate, filters_in_use_, token_count),
+                                 headroom};
     return true;
   }
 
@@ -73,15 +76,17 @@ class Limiter {
   void share_last_charge(RankedBucket& bucket, TokenBucket& shared, uint32_t cost_factor) {
     Charge& last = charges_[charge_count_ - 1];
     const BucketTime debt = read_debt(shared, last.cost);
-    // Above the burst of one bucket, so that a bucket without competitors keeps its rate.
-    const BucketTime tolerance = compute_tolerance(last.cost, kReserveLevel) + last.cost;
+    // Above the debt of `bucket`, so that a bucket without competitors keeps its rate.
+    const BucketTime tolerance =
+        std::max(kBaseTolerance + kReserveLevel * kLevelStepMin, bucket.get_debt(now_)) + last.cost;
     if (debt <= tolerance + std::max(kBucketSecond, DebtDiscount::kFactorMax * last.cost)) {
       SEAWALL_ASSERT(charge_count_ < charges_.size());
       charges_[charge_count_++] = {&shared, nullptr, last.cost};
     }
     if (debt <= tolerance || cost_factor == 1) return;
-    last.discount = &bucket.discount;
     last.cost_factor = cost_factor;
+    // In full the token uses up the burst sooner, but beyond its own tolerance it would block better ranks.
+    if (last.cost * cost_factor > last.headroom) last.discount = &bucket.discount;
   }
 
   void commit_charges() {
@@ -118,7 +123,8 @@ class Limiter {
     TokenBucket* total;
     TokenBucket* reserve;  ///< Null if the rank's reserve is not needed.
     BucketTime cost;
-    DebtDiscount* discount = nullptr;  ///< Null if `cost_factor` is 1.
+    BucketTime headroom = 0;           ///< The tolerance of its priority, less the debt.
+    DebtDiscount* discount = nullptr;  ///< Null if the cost counts in full towards the tolerances.
     uint32_t cost_factor = 1;
   };
 
@@ -147,10 +153,14 @@ class Limiter {
     return Priority::kSublevelMax - priority.sublevel + (has_lead ? Priority::kSublevelMax : 0);
   }
 
-  /// Even at a low rate, the lowest sublevel leads the highest by a whole token.
+  /// A level is worth over a token down to 50 tokens per second. At any rate, the lowest sublevel leads the highest by
+  /// a whole token.
   static BucketTime compute_tolerance(BucketTime token_cost, int level) {
-    return std::max<BucketTime>(
-        kBaseTolerance + level * std::max(kLevelStepMin, token_cost / Priority::kSublevelMax + 1), 0);
+    BucketTime step = kLevelStepMin;
+    if (token_cost > kLevelStepMin * 4 / 5) {
+      step = std::max(std::min(token_cost * 5 / 4, 2 * kLevelStepMin), token_cost / Priority::kSublevelMax + 1);
+    }
+    return std::max<BucketTime>(kBaseTolerance + level * step, 0);
   }
 
   static bool is_leased(BucketTime cost) { return cost <= kLeaseDuration / 8; }

@@ -28,18 +28,12 @@ class DebtDiscount {
   /// The caller adds `cost` times `factor` to the bucket's debt.
   void add_token(BucketTime now, BucketTime cost, uint32_t factor) {
     const BucketTime end = std::max(word_.load(std::memory_order_relaxed), now) + cost * factor;
-    // Further tokens count in full, so that the bursts of many buckets do not add up.
-    if (end - now > kTokenCountMax * cost * factor && cost * factor <= kFullCostMax) return;
     word_.store(end - end % kFactorMax + factor - 1, std::memory_order_relaxed);
   }
 
   void reset() { word_.store(0, std::memory_order_relaxed); }
 
  private:
-  static constexpr BucketTime kTokenCountMax = 4;
-  /// The distance between the tolerances of ranks 4 and 2. A token that counted for more would block known addresses.
-  static constexpr BucketTime kFullCostMax = kBucketSecond / 10;
-
   std::atomic<BucketTime> word_;  ///< When the slow tokens are paid for. The lowest bits are `factor` - 1.
 };
 
