@@ -126,6 +126,7 @@ def test_the_page_shows_the_largest_attacks_and_says_when_they_are_not_measured(
     def read_summary() -> str:
         return browser.find_element("id", "attack-summary").text
 
+    cluster.run("rules", "block", ATTACKER, "--for", "1h")  # The small floods are within the budgets.
     browser.get(cluster.get_monitor_url("tracker-2"))
     with flood_in_background(cluster, lambda: flood_servers([200])):
         wait_until(lambda: read_summary() == "1 active.")
