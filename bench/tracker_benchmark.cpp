@@ -96,7 +96,7 @@ void measure_intake(benchmark::State& state, Traffic traffic) {
     confirm_flows();
     if (batch % 40 != 0) continue;
     for (SummaryRouter::Outbox& outbox : router.get_outboxes()) {
-      for (const ByteView datagram : cipher.seal_outbox(outbox, false, {})) {
+      for (const ByteView datagram : cipher.seal_blocks(outbox.take_blocks(), outbox.destination, false, {})) {
         cipher.open_datagram(datagram, {}, owned);
         confirm_flows();
       }

@@ -40,7 +40,7 @@ const std::vector<Metric>& get_metrics() {
         {Counter::kSummariesReceived, "received"},
         {Counter::kSummariesShed, "shed"},
         {Counter::kSummariesResent, "resent"}}},
-      {"summary_datagrams",
+      {"owner_link_datagrams",
        "Summary datagrams that were sent again after a loss, or given up without an acknowledgement",
        "event",
        {{Counter::kSummaryDatagramsRetransmitted, "retransmitted"},

@@ -72,7 +72,7 @@ struct PortCounts {
   bool operator==(const PortCounts&) const = default;
 };
 
-/// Is told that `entry` now counts for its server (1) or no longer does (-1).
+/// Is told that `entry` was removed or replaced (-1), or is the upgrade of a live session (1), but of no new session.
 using CountObserver = std::function<void(const SessionEntry& entry, int32_t change)>;
 
 /// Receives slot changes in batches on the writer's thread, by the end of the next merge or scan.
@@ -239,7 +239,7 @@ class SessionTable {
   /// Counts of a server's entries, expired ones included until the scan reclaims them, in the order of their ports.
   /// They are valid until the table changes.
   std::span<const PortCounts> get_server_counts(const Address& server) const;
-  /// `observer`, which may be empty, receives every change of those counts.
+  /// `observer`, which may be empty, receives the changes of those counts.
   void set_count_observer(CountObserver observer);
 
   class Implementation;

@@ -98,6 +98,9 @@ class SessionTable::Implementation {
   void count_for_server(const PackedEntry& entry, int32_t count) {
     if (!options.count_servers) return;
     server_counter.add(entry, count);
+    if (count < 0) notify_count_observer(entry, count);
+  }
+  void notify_count_observer(const PackedEntry& entry, int32_t count) const {
     if (count_observer) [[unlikely]] {
       count_observer(entry.unpack(clock.tick), count);
     }

@@ -57,7 +57,10 @@ PairLevel get_pair_level(SlotState state) {
   if (stored.get_proof() != winner.get_proof()) {
     table.count_for_server(entry, 1);
     table.count_for_server(previous, -1);
+    if (was_live) table.notify_count_observer(entry, 1);
     if (winner.get_proof() == ProofLevel::kStrong) table.changes.record_upgraded(entry);
+  } else if (!was_live) {
+    table.notify_count_observer(previous, -1);
   }
   if (table.options.listener != nullptr && !Implementation::is_visible(stored, clock)) {
     table.changes.record_removed(previous);

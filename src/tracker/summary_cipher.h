@@ -50,9 +50,6 @@ class SummaryCipher {
   /// Returns one datagram for each SummaryRouter::kBlockSize bytes of `blocks`, and one for an empty `blocks`. They
   /// have consecutive numbers and are valid until the next call. See FlowEvidence::add_summary for `is_late`.
   std::span<const ByteView> seal_blocks(ByteView blocks, const Endpoint& destination, bool is_late, Tick tick);
-  std::span<const ByteView> seal_outbox(SummaryRouter::Outbox& outbox, bool is_late, Tick tick) {
-    return seal_blocks(outbox.take_blocks(), outbox.destination, is_late, tick);
-  }
   /// Returns a datagram that acknowledges at most kAcknowledgementCountMax `numbers`, valid until the next call.
   std::span<const ByteView> seal_acknowledgements(std::span<const uint64_t> numbers, const Endpoint& destination,
                                                   Tick tick);

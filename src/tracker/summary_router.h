@@ -25,7 +25,7 @@ class SummaryRouter {
   /// Summaries are packed into blocks of this size, zero-padded. A sealed block fits an MTU of 1,500 bytes.
   static constexpr size_t kBlockSize = 1343;
   static constexpr Duration kHandoverDuration = std::chrono::seconds(2);
-  /// Over a million summaries: a second of a worker's share of 2 million half-open flows per second.
+  /// Over a million summaries: a second of one tracker's share of 2 million half-open flows per second.
   static constexpr size_t kLogBytes = size_t{24} << 20U;
 
   /// The encoded summaries that wait for one other worker.

@@ -1,6 +1,7 @@
 #include "io/thread/thread_heap.h"
 
 #include <malloc.h>
+#include <sys/mman.h>
 
 #include <vector>
 
@@ -31,6 +32,19 @@ void configure_allocator() {
 }
 
 void release_free_memory() { malloc_trim(0); }
+
+// glibc cannot trim a single arena, so this allocates the free blocks and discards their pages.
+void release_thread_free_memory() {
+  constexpr size_t kPageSize = 4096;
+  constexpr size_t kBlockSize = size_t{256} << 10;
+  constexpr size_t kBlockCount = 512;
+  std::vector<std::unique_ptr<void, decltype(&std::free)>> blocks;
+  blocks.reserve(kBlockCount);
+  while (blocks.size() < kBlockCount) {
+    void* block = blocks.emplace_back(std::aligned_alloc(kPageSize, kBlockSize), std::free).get();
+    if (block != nullptr) madvise(block, kBlockSize, MADV_DONTNEED);
+  }
+}
 // NOLINTEND(*-no-malloc, *-owning-memory, concurrency-mt-unsafe)
 
 }  // namespace seawall

@@ -26,4 +26,7 @@ void configure_allocator();
 /// Returns the free pages of all arenas to the system. It locks each arena, so call it only before the node serves.
 void release_free_memory();
 
+/// Returns the large free blocks of the calling thread's arena to the system, up to 128 MiB. It locks no other arena.
+void release_thread_free_memory();
+
 }  // namespace seawall

@@ -4,6 +4,7 @@
 
 #include "io/clock.h"
 #include "io/http/memory_budget.h"
+#include "io/thread/thread_heap.h"
 #include "node/admin/rule_history.h"
 #include "node/admin/rules_endpoints.h"
 #include "node/replica/rule_batch_editor.h"
@@ -60,6 +61,8 @@ ChangeResult RuleChanger::submit_request(ChangeRequest request, bool may_be_repe
       if (!may_be_repeated) refuse_hazards(request.session_check);
     }
     request.known_version = load_rule_version(api_).id.version;
+    // The primary may be this node, whose editor then needs as much memory as the check did.
+    if (std::holds_alternative<rules::Push>(request.operation)) release_thread_free_memory();
     memory.release();
     ChangeResult result = send_to_primary(request, response);
     if (result.status == ChangeStatus::kCheckOutdated && read_clock() < deadline - kRecheckTimeMin) continue;

@@ -1,5 +1,6 @@
 #include "node/replica/rule_batch_editor.h"
 
+#include "io/thread/thread_heap.h"
 #include "rules/formats/codec.h"
 
 namespace seawall {
@@ -67,6 +68,8 @@ replication::RuleEditOutcome RuleBatchEditor::apply_batch(const RuleEditBatch& b
     replication::RuleEditOutcome outcome{.batch_id = batch.id, .results = apply_edits(batch, now, editor)};
     if (editor.get_spec().version == base.id.version) return outcome;
     edited_rules_ = encode_edited_rules(editor);
+    // A push leaves several copies of the rule set in free blocks.
+    if (editor.get_log().policy_version > base.id.version) release_thread_free_memory();
     // A version without a record is the base under a new number.
     if (const auto& records = editor.get_log().records;
         records.empty() || records.back().version != edited_rules_.id.version) {

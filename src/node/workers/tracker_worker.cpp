@@ -53,7 +53,8 @@ TrackerWorker::TrackerWorker(const TrackerWorkerOptions& options, TrackerHintQue
       mirror_port_(std::move(mirror_port)),
       summary_port_(std::move(summary_port)),
       intake_(options.table, options.address_index, counters_),
-      router_(options.secrets.derive_key(KeyPurpose::kFlowOwner), summary_port_->get_local_endpoint()),
+      router_(options.secrets.derive_key(KeyPurpose::kFlowOwner), summary_port_->get_local_endpoint(),
+              SummaryRouter::kLogBytes / std::min<size_t>(options.worker_count, 2)),
       transport_(
           options.secrets.get_rotating_key(AuthenticationPurpose::kFlowSummary), summary_port_->get_local_endpoint(),
           [this](std::span<const ByteView> datagrams, const Endpoint& owner) { summary_port_->send(datagrams, owner); },

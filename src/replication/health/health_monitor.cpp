@@ -227,32 +227,11 @@ void HealthMonitor::update_site(Lease& lease) {
   if (!source) site_.drained_filters.reset();  // They may have returned since.
   lease.usable_trackers = site_.usable_trackers;
   if (peers_.is_filter(peers_.get_local_id())) return;
-  lease.silent_trackers = update_silent_trackers();
   // A tracker that is cut off from the primary stays in the mirror until it is lost. The primary then excludes both
   // of them, and this arrives at the same owners without its reply.
   const NodeSet connected_trackers = update_tracker_links();
   if (local_.is_partly_connected && source != view_.find_primary()) lease.usable_trackers = connected_trackers;
   if (!source || lease.usable_trackers.none()) lease.usable_trackers = NodeSet().set(peers_.get_local_id());
-}
-
-NodeSet HealthMonitor::update_silent_trackers() {
-  constexpr Duration kSilenceTimeout = kPollInterval * 7 / 4;  // One lost poll or reply exceeds it.
-  const NodeId local_id = peers_.get_local_id();
-  NodeSet trackers;
-  for (const RosterEntry& node : peers_.get_roster().nodes) {
-    if (node.kind == NodeKind::kFilter || node.id == local_id) continue;
-    const Peer& peer = peers_.get_peer(node.id);
-    // Only voters reply to every node. Two trackers without a vote poll each other at half the rate.
-    const bool is_voter = node.kind == NodeKind::kVoter;
-    const Instant arrival_time = is_voter ? peer.answered_poll_time + peer.round_trip : peer.summary_time;
-    const Duration timeout = is_voter || peers_.is_voter(local_id) ? kSilenceTimeout : 2 * kSilenceTimeout;
-    TrackerLink& link = tracker_links_.at(node.id);
-    if (clock_.has_elapsed(std::exchange(link.arrival_time, arrival_time), timeout))
-      link.overdue_time = clock_.get_now();
-    // The bit stays set until even an idle worker has read it.
-    trackers.set(node.id, clock_.is_recent(link.overdue_time, kPollInterval));
-  }
-  return trackers;
 }
 
 NodeSet HealthMonitor::update_tracker_links() {

@@ -57,11 +57,6 @@ class HealthMonitor {
   [[nodiscard]] NodeSet find_peers_ahead() const { return gate_.find_peers_ahead(); }
 
  private:
-  struct TrackerLink {
-    Instant arrival_time = kNever;  ///< Of the last message that showed the link to work.
-    Instant overdue_time = kNever;  ///< When the next one was last found overdue.
-  };
-
   [[nodiscard]] UnreadyStep find_unready_step() const;
   /// The interface silently drops frames above its MTU. The routers' MTU is unknown, so that of most voters stands for
   /// it.
@@ -79,7 +74,6 @@ class HealthMonitor {
   [[nodiscard]] std::optional<NodeId> find_site_source() const;
   void update_site(Lease& lease);
   void update_withdrawal_backoff();
-  NodeSet update_silent_trackers();
   /// Updates LocalState::is_partly_connected. Of the other trackers that another voter names as usable, returns those
   /// that this one hears and, unless that leaves none, that hear all the others.
   NodeSet update_tracker_links();
@@ -101,7 +95,6 @@ class HealthMonitor {
   Instant last_proof_time_;  ///< The highest basis so far, or the start of this process.
   Instant stale_session_time_;
   Lease lease_;
-  std::array<TrackerLink, kNodeCountMax> tracker_links_;
   SiteHealth site_;
   Instant basis_ = kNever;
   /// When a new session could last have reached this node.

@@ -53,9 +53,9 @@ class FairGrowth {
   /// `count_sessions` returns the sessions of the entry's service.
   std::optional<size_t> admit_session(const SessionEntry& entry,
                                       absl::FunctionRef<uint64_t(const ServiceQuota&)> count_sessions);
-  /// Accounts for `entry` while it is reserved: `change` is 1, and -1 once the table counts it.
-  void count_session(const SessionEntry& entry, int32_t change) {
-    if (is_active()) add_growth(entry, change, false);
+  /// Accounts for a new session. The table reports all later changes.
+  void count_session(const SessionEntry& entry) {
+    if (is_active()) add_growth(entry, 1, false);
   }
 
  private:
@@ -84,7 +84,7 @@ class FairGrowth {
 
   [[nodiscard]] bool is_active() const { return static_cast<bool>(find_quota_); }
   [[nodiscard]] uint64_t hash_port(const SessionKey& key) const;
-  /// Numbers the services in the order of their first use. Each insert needs this four times, so it has a cache.
+  /// Numbers the services in the order of their first use. A cache saves most look-ups in the rule set.
   size_t find_service_index(const SessionKey& key);
   void add_growth(const SessionEntry& entry, int32_t change, bool is_removal);
   void handle_table_change(const SessionEntry& entry, int32_t change);

@@ -121,6 +121,7 @@ void InsertAdmission::admit_new(const SessionEntry& submitted, HeadroomPosition 
   reservations_.back().entry.value.active_until = active_until;
   accepted.emplace_back(submitted).value.active_until = active_until;
   count_for_site(submitted, 1);
+  fair_growth_.count_session(submitted);
   if (headroom.set != nullptr) headroom.count_insert();
 }
 
@@ -213,7 +214,6 @@ SessionCounts InsertAdmission::count_service_reservations(const ServiceQuota& qu
 
 inline void InsertAdmission::count_for_site(const SessionEntry& entry, int32_t change) {
   reserved_counts_ = add_counts(reserved_counts_, make_counts(entry.value.proof, change));
-  fair_growth_.count_session(entry, change);
 }
 
 void InsertAdmission::count_for_service(const Reservation& reservation, int32_t change) {

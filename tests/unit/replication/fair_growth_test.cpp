@@ -1,5 +1,4 @@
 // Floods at some services must leave room for new sessions at all others.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -79,12 +78,24 @@ TEST_F(FairGrowthTest, NewAddressesGetStrongSessionsAtAFloodedServiceUpTo95Perce
   EXPECT_EQ(insert_flows({100, 2}), 5);
 }
 
-// A known issue of the README.
-TEST_F(FairGrowthTest, BusyServiceGetsSessionsUntilTheTableIsFull) {
+// Weak sessions prove nothing, so a busy service looks like a flooded one. Its share is 1/1024 of the free tenth.
+TEST_F(FairGrowthTest, BusyServiceGetsOnlyItsShareOfWeakSessionsInTheLastTenth) {
   cluster.start_all();
   ASSERT_EQ(insert_flows({kMark, 1}), kMark);
-  const size_t session_count = insert_flows({100, 2, kWeak});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(session_count, 100), "session_count");
+  EXPECT_EQ(insert_flows({100, 2, kWeak}), 10);
+  EXPECT_EQ(insert_flows({100, 3, kWeak}), 10);
+  EXPECT_EQ(insert_flows({100, 2}), 100);
+}
+
+TEST_F(FairGrowthTest, SessionsThatReturnWithTheirOldKeysUseNoShare) {
+  cluster.start_all();
+  ASSERT_EQ(insert_flows({kMark + 100, 1}), kMark + 100);
+  const uint32_t first_flow_number = flow_number;
+  for (int round = 0; round < 4; ++round) {
+    flow_number = first_flow_number;
+    EXPECT_EQ(insert_flows({.count = 4, .server = 2, .proof = kWeak, .timeout_class = 0}), 4) << round;
+    ASSERT_TRUE(cluster.run_until([this] { return cluster.get_node(0).table.get_counts().weak == 0; }, 25s));
+  }
 }
 
 TEST_F(FairGrowthTest, ServiceReplacesOnlyItsOwnExpiredSessions) {

@@ -55,17 +55,6 @@ TEST_F(HealthTest, FilterWithAStalledWorkerStopsTheTicksOnlyOnce) {
   EXPECT_TRUE(cluster.run_until([this] { return cluster.are_all_ready(); }));
 }
 
-TEST_F(HealthTest, TrackerIsBrieflySilentAfterOneLostPoll) {
-  const NodeSet& silent_trackers = cluster.get_node(get_backup(0)).lease.silent_trackers;
-  EXPECT_FALSE(cluster.run_until([&] { return silent_trackers.any(); }, 1s));
-  cluster.cut_links.emplace(get_backup(0), get_backup(1));
-  cluster.run_for(kPollInterval);
-  cluster.cut_links.clear();
-  EXPECT_TRUE(cluster.run_until([&] { return silent_trackers == NodeSet().set(get_backup(1)); }, 2 * kPollInterval));
-  EXPECT_FALSE(cluster.run_until([&] { return silent_trackers.none(); }, kPollInterval - 2ms));
-  EXPECT_TRUE(cluster.run_until([&] { return silent_trackers.none(); }, 2 * kPollInterval));
-}
-
 TEST_F(HealthTest, BackupsThatCannotHearEachOtherOwnNoFlows) {
   cluster.cut_link(get_backup(0), get_backup(1));
   cluster.run_for(1s);
