@@ -5,7 +5,7 @@ from math import inf
 
 from .history import History
 from .periods import Periods
-from .record import SERVICE_BUDGETS, Budget, list_budgets
+from .record import SERVICE_BUDGETS, Budget
 from .rule_pushes import SERVICES
 from .verdict import Verdict
 
@@ -53,11 +53,10 @@ def check_flood(history: History, verdict: Verdict) -> None:
     for packet in history.record.flood_packets:
         if packet.budget == Budget.NONE:
             verdict.add_violation("p6-forbidden-dropped", packet.send_time, "a flood packet reached a closed port")
-    for budget in list_budgets(history.record.has_ranked_admission):
+    for budget in Budget:
         if budget != Budget.NONE:
             check_budget(
                 history, verdict, "p6-flow-budget" if budget.is_flow_budget() else "p6-other-budgets", (budget,)
             )
     check_budget(history, verdict, "p6-server-total", SERVICE_BUDGETS)
-    if history.record.has_ranked_admission:
-        check_service_shares(history, verdict)
+    check_service_shares(history, verdict)

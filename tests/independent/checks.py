@@ -19,9 +19,6 @@ OPTIONAL_CHECKS = (
     "p2-rejoin-complete p4-no-eviction p1-join-despite-full-disk p1-stops-keep-service p2-foreign-node-unused "
     "p4-budget-without-quorum p4-delayed-join-completes p1-join-despite-tracker-failure p1-join-despite-dead-mirror"
 ).split()
-RANKED_ADMISSION_CHECKS = (
-    "p4-join-beside-flood p4-active-flow-forwarded p4-own-flow-beside-flood p4-service-keeps-share"
-).split()
 
 
 def check_packets(limits: AcceptedLimits) -> None:
@@ -109,10 +106,8 @@ def check_record(record: Record) -> Verdict:
     duration = record.end - record.start
     verdict.notes["flood_packets_per_second"] = round(record.flood_sent_count / duration)
     verdict.notes["imported_sessions_per_second"] = round(record.churn_session_count / duration)
-    optional_checks = OPTIONAL_CHECKS + ([] if record.has_ranked_admission else RANKED_ADMISSION_CHECKS)
-    verdict.notes["has_ranked_admission"] = record.has_ranked_admission
     for check in CHECKS:
-        if not verdict.sample_counts[check] and check not in optional_checks:
+        if not verdict.sample_counts[check] and check not in OPTIONAL_CHECKS:
             verdict.invalid_reasons.append(f"{check} has no samples")
     if record.recorder_drop_count:
         verdict.invalid_reasons.append(f"the recorder's socket dropped {record.recorder_drop_count} packets")

@@ -30,10 +30,10 @@ from .network import Network
 from .operations import COMMAND_EPISODES, OperationError, Operator
 from .overload_episodes import OverloadEpisodes
 from .random_episodes import RANDOM_EPISODES, RandomEpisodes
-from .record import EXPIRY_BOUND, Record, list_budgets
+from .record import EXPIRY_BOUND, Budget, Record
 from .recovery_episodes import RECOVERY_EPISODES, RecoveryEpisodes
 from .router import Router
-from .rule_pushes import RulePusher, has_ranked_admission
+from .rule_pushes import RulePusher
 from .scripted_episodes import SCRIPTED_EPISODES, ScriptedEpisodes, compute_missed_count
 from .session_files import CHURN_BATCH_COUNT, Churn
 from .traffic import DISTANT_PLAYER_FACTOR, Traffic
@@ -124,8 +124,7 @@ def record_traffic(traffic: Traffic, joins_per_second: int, stop: Event) -> tupl
     client = KernelClient(wire)
     if Path(TUN_PATH).exists():
         client.start_connecting()
-    if traffic.record.has_ranked_admission:
-        AttackedPlayers(traffic).start_tasks()
+    AttackedPlayers(traffic).start_tasks()
     traffic.run_until(stop, joins_per_second)
     return traffic.flows, wire.packets, wire.flood_packets, list(client.connections), wire.get_drop_count()
 
@@ -156,7 +155,7 @@ def run_workload(operator: Operator, arguments: argparse.Namespace) -> None:
     traffic = Worker(
         lambda stop: record_traffic(Traffic(router, pusher, churn, record, seed), arguments.joins_per_second, stop)
     )
-    budgets = list_budgets(record.has_ranked_admission)
+    budgets = list(Budget)
     flood = Worker(lambda stop: send_flood(router, budgets, arguments.flood_packets_per_second, seed, stop))
     monitor, importer = Worker(cluster.record_statuses), Worker(churn.run_until)
     stop_pushing = threading.Event()
@@ -209,7 +208,6 @@ def record_run(arguments: argparse.Namespace, directory: Path) -> Record:
             if arguments.memory_disks:
                 mount_tmpfs(cluster.directory / "data")
         record = Record(cluster.filters, cluster.trackers, arguments.background_sessions, cluster.max_sessions)
-        record.has_ranked_admission = not arguments.other_binary or has_ranked_admission(binaries[1])
         router = Router(cluster, arguments.bfd_interval)
         router_worker = Worker(router.run_until)
         if arguments.cluster:

@@ -59,10 +59,6 @@ PACKET_BUDGETS = tuple(budget for budget in Budget if Budget.PACKETS <= budget <
 BUDGET_RATES = {Budget.NONE: 0, **dict.fromkeys(SERVICE_BUDGETS, 200), **dict.fromkeys(PACKET_BUDGETS, 100)}
 
 
-def list_budgets(has_ranked_admission: bool) -> list[Budget]:
-    return [budget for budget in Budget if has_ranked_admission or budget < Budget.REFLECTED_FLOWS]
-
-
 class Health(IntEnum):
     DOWN = 0
     DEGRADED = 1
@@ -206,7 +202,7 @@ class Record:
     trackers: list[str]
     background_count: int
     max_sessions: int
-    has_ranked_admission: bool = True  # False if any node may run release 0.1.0, which has neither ranks nor hints.
+
     start: float = 0
     end: float = 0
     unix_offset: float = 0

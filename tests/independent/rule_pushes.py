@@ -4,12 +4,9 @@ import json
 import multiprocessing
 import random
 import re
-import subprocess
-import tempfile
 import threading
 import time
 from ipaddress import ip_address
-from pathlib import Path
 
 from . import frames
 from .cluster import Cluster
@@ -87,15 +84,6 @@ limits.challenging.challenges_per_second = {BUDGET_RATE}
 """
 
 
-def has_ranked_admission(binary: Path) -> bool:
-    """Returns False only if `binary` refuses RANKED_ADMISSION_LIMITS as unknown keys."""
-    with tempfile.NamedTemporaryFile("w", suffix=".toml") as file:
-        file.write(format_rules(1, 0, RANKED_ADMISSION_LIMITS))
-        file.flush()
-        result = subprocess.run([binary, "rules", "check", file.name], capture_output=True, text=True)
-    return not (result.returncode == 1 and re.search("(syn_ack_packets|challenges)_per.*unknown key", result.stderr))
-
-
 def format_rules(version: int, push_index: int, settings: str, is_valid: bool = True) -> str:
     """Returns a rule set that allows the marker port of `push_index`. Its size and order vary with `push_index`."""
     generator = random.Random(push_index)
@@ -119,7 +107,7 @@ def format_rules(version: int, push_index: int, settings: str, is_valid: bool = 
 class RulePusher:
     def __init__(self, cluster: Cluster, seed: int, record: Record) -> None:
         self.cluster, self.settings = cluster, f'timeouts.custom1 = "{record.get_filler_timeout()}s"'
-        self.settings += RANKED_ADMISSION_LIMITS if record.has_ranked_admission else ""
+        self.settings += RANKED_ADMISSION_LIMITS
         self.generator = random.Random(f"rules {seed}")
         self.pushes: list[Push] = []
         # The traffic process reads these to choose its markers.

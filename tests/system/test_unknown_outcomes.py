@@ -114,7 +114,12 @@ def test_tracker_does_not_deny_a_block_that_a_filter_runs(cluster: LocalCluster)
     wait_until(lambda: CLIENT in read_blocks()[1])
 
 
-def test_a_stop_that_can_freeze_the_rules_logs_the_remedy(cluster: LocalCluster) -> None:
-    cluster.run("drain", "filter-1")
-    os.kill(cluster.get_nodes()["tracker-3"]["pid"], signal.SIGTERM)
-    wait_until(lambda: "rule changes fail. Keep all voters" in cluster.read_logs()["tracker-3"])
+def test_a_stop_that_would_freeze_the_rules_is_refused_with_the_remedy(cluster: LocalCluster) -> None:
+    nodes = cluster.get_nodes()
+    pause_process(nodes["filter-1"]["pid"])  # `up` continues it when it stops.
+    wait_until(lambda: not all(peer["is_reachable"] for peer in cluster.get_nodes()["tracker-1"]["peers"]))
+    os.kill(nodes["tracker-3"]["pid"], signal.SIGTERM)
+    remedy = "too few to change the rules; wait until all voters, or two voters and most filters, run without it"
+    wait_until(lambda: remedy in cluster.read_logs()["tracker-3"])
+    cluster.run("rules", "add-server", "198.51.100.200", "udp/1")
+    assert cluster.get_nodes()["tracker-3"]["pid"] == nodes["tracker-3"]["pid"]
