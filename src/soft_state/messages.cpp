@@ -10,6 +10,8 @@ constexpr unsigned kRankMask = 0x07;
 constexpr unsigned kTcpFlag = 0x40;
 constexpr unsigned kIpv4Flag = 0x80;
 
+constexpr int kLimitUnitShift = 62;
+
 // The last byte of a fragment notice.
 constexpr unsigned kLastFragmentFlag = 1;
 constexpr unsigned kReleaseFlag = 2;
@@ -36,9 +38,10 @@ void encode_body(const RouteChange& request, ByteWriter& writer) {
 void encode_body(const RouteChangeReply& reply, ByteWriter& writer) { writer.write(reply.request_id); }
 
 void encode_body(const LimitUsageReport& report, ByteWriter& writer) {
-  for (const auto& [key, unit, amount] : report.limits) {
+  for (const auto& [key, unit, amount, site_debt] : report.limits) {
     writer.write(key.server);
-    writer.write(static_cast<uint64_t>(unit) << LimitKey::kServiceCodeBitCount | key.service_code);
+    writer.write(static_cast<uint64_t>(unit) << kLimitUnitShift |
+                 uint64_t{site_debt} << LimitKey::kServiceCodeBitCount | key.service_code);
     writer.write(amount);
   }
 }
@@ -104,8 +107,11 @@ Message decode_body(uint8_t type, ByteReader& reader) {
       while (reader.get_remaining_size() > 0) {
         const auto server = reader.read<Address>();
         const auto code = reader.read<uint64_t>();
-        const auto unit = static_cast<LimitUnit>(code >> LimitKey::kServiceCodeBitCount);
-        report.limits.push_back({{server, code & LimitKey::kFragmentsCode}, unit, reader.read<uint16_t>()});
+        const auto unit = static_cast<LimitUnit>(code >> kLimitUnitShift);
+        report.limits.push_back({{server, code & LimitKey::kFragmentsCode},
+                                 unit,
+                                 reader.read<uint16_t>(),
+                                 static_cast<uint8_t>(code >> LimitKey::kServiceCodeBitCount)});
       }
       return report;
     }

@@ -37,7 +37,7 @@ struct RouteChangeReply {
 
 /// Names a limit on the traffic of sessions, in the same way on every filter.
 struct LimitKey {
-  static constexpr int kServiceCodeBitCount = 62;
+  static constexpr int kServiceCodeBitCount = 54;
   /// As a service code, it names the fragment limit of an address.
   static constexpr uint64_t kFragmentsCode = (uint64_t{1} << kServiceCodeBitCount) - 1;
 
@@ -55,7 +55,8 @@ struct LimitUsage {
 
   LimitKey key;
   LimitUnit unit = LimitUnit::kUnstated;
-  uint16_t amount = 0;  ///< The time in which the whole limit admits the sender's traffic since its last such entry.
+  uint16_t amount = 0;    ///< The time in which the whole limit admits the sender's traffic since its last such entry.
+  uint8_t site_debt = 0;  ///< As the sender knows it, in 256ths of a second. It is valid only if `unit` is stated.
 
   bool operator==(const LimitUsage&) const = default;
 };

@@ -34,6 +34,7 @@ REDUCTIONS = {
     "hidden-loss": Reduction(18, 1, (('"22s"', '"15s"'), ('"14s"', '"7s"'))),
     "late-final-ack": Reduction(14),
     "mirror-outage-one-tracker": Reduction(15),
+    "moving-weak-streams": Reduction(14),
     "provisional-eviction": Reduction(10),
     "repeating-flows": Reduction(
         15,

@@ -13,6 +13,7 @@ constexpr uint32_t kRunningRateDivisor = 5;
 
 /// Within its own budget, a service with less load is not held to its share: it could burden no server.
 constexpr uint32_t kQuietServiceRateMax = 128;
+constexpr BucketTime kQuietServiceDebtMax = kBucketSecond / 6;
 
 constexpr uint64_t kQuietPortKeyBit = uint64_t{1} << 63;
 
@@ -90,7 +91,8 @@ void BudgetCharger::add_server_charge(const Candidate& candidate, TrafficClass t
   }
   // Each service keeps an equal share, and a sixteenth however many services its server has.
   const uint32_t divisor = std::min<uint32_t>(candidate.service->entry_service_count, DebtDiscount::kFactorMax);
-  const uint32_t share = std::max(candidate.rate / divisor, limiter_.is_contended(bucket) ? 0 : kQuietServiceRateMax);
+  const bool may_be_quiet = bucket.total.get_debt(limiter_.get_time()) <= kQuietServiceDebtMax;
+  const uint32_t share = std::max(candidate.rate / divisor, may_be_quiet ? kQuietServiceRateMax : 0);
   const bool may_exceed_share = candidate.budget->load.may_exceed(share, load_epoch_);
   limiter_.share_last_charge(
       bucket, state_.budgets.find_server_totals(candidate.server.index, candidate.service->entry_index).buckets[*index],

@@ -17,6 +17,10 @@ constexpr BucketTime kNoBorrowingDebt = kBucketSecond * 3 / 8;
 /// The debt jumps here when borrowing ends, so that it does not resume while a flood uses all equal shares.
 constexpr BucketTime kSiteDebtMax = kBucketSecond * 7 / 8;
 
+constexpr BucketTime kReportedDebtUnit = kBucketSecond / 256;
+/// Filters disagree by up to this much only because of reports in flight.
+constexpr BucketTime kReportedDebtMargin = kBucketSecond / 8;
+
 /// A filter reports whenever it has used this much of its equal share, unless that took over a second. So a flood that
 /// is spread thinly over many services causes no reports.
 constexpr uint32_t kReportedShareNanoseconds = 125'000'000;
@@ -60,7 +64,8 @@ std::vector<LimitUsage> SiteLimitTable::take_usage(BucketTime now) {
     account.unreported_since_millisecond.store(to_millisecond(now), kRelaxed);
     const auto amount = static_cast<uint16_t>(std::min<double>(seconds / LimitUsage::kSecondsPerAmount, UINT16_MAX));
     add_site_usage(account, amount, /*is_local=*/true, now);
-    limits.push_back({queued.key, queued.unit, amount});
+    limits.push_back(
+        {queued.key, queued.unit, amount, static_cast<uint8_t>(account.site_bucket.get_debt(now) / kReportedDebtUnit)});
   }
   return limits;
 }
@@ -71,6 +76,11 @@ void SiteLimitTable::add_remote_usage(const LimitUsage& usage, const rules::Rule
   Accounts& accounts = find_accounts(server.index, usage.key.service_code);
   if (usage.unit != LimitUnit::kBytes) add_site_usage(accounts[0], usage.amount, /*is_local=*/false, now);
   if (usage.unit != LimitUnit::kPackets) add_site_usage(accounts[1], usage.amount, /*is_local=*/false, now);
+  // A filter that starts during a flood has missed the usage that ended borrowing.
+  for (size_t index = 0; index < kUnits.size(); ++index) {
+    const BucketTime debt = std::min(usage.site_debt * kReportedDebtUnit, kSiteDebtMax) - kReportedDebtMargin;
+    if (usage.unit == kUnits[index]) accounts[index].site_bucket.spend_until(now + debt);
+  }
 }
 
 SiteLimit::SiteLimit(SiteLimitTable& table, const soft_state::LimitKey& key, uint32_t server_index,

@@ -24,7 +24,10 @@ void UsageExchange::send_reports(const soft_state::Context& context) {
   const Duration idle_interval = std::max(kIdleIntervalMin, kIdleIntervalPerFilter * peer_count);
   const auto is_reporting = [&](const Peer& peer) { return peer.report_time > context.now - 3 * idle_interval; };
   const auto reporting_count = static_cast<float>(1 + std::ranges::count_if(peers_, is_reporting));
-  limits_.set_reporting_fraction(reporting_count / static_cast<float>(context.filters_in_use));
+  // The trackers notice a crash seconds before `filters_in_use` falls.
+  const size_t used_count =
+      std::min<size_t>(context.filters_in_use, 1 + (context.other_filters & context.used_filters).count());
+  limits_.set_reporting_fraction(reporting_count / static_cast<float>(used_count));
 
   const BucketTime now = to_bucket_time(context.now);
   const BucketTime cost = kReportCostPerFilter * peer_count;

@@ -42,8 +42,9 @@ void FilterWorker::update_context(const BatchView& view) {
 
 void FilterWorker::process_datagrams(std::span<const Datagram> datagrams, const BatchView& view) {
   update_context(view);
-  // A degraded filter knows only from its traffic whether the routers use it.
-  const bool is_in_use = view.health == Health::kReady || (view.health == Health::kDegraded && !datagrams.empty());
+  // Unless it is ready and routed, only its traffic tells a filter that the routers use it.
+  const bool is_in_use =
+      (view.health == Health::kReady && view.may_be_routed) || (view.health != Health::kDown && !datagrams.empty());
   context_.share_start = budget_divisor_.update_share_start(view.now, is_in_use);
   overload_detector_.measure_utilization(view.now, datagrams.size(), read_thread_cpu_time);
   context_.overload_level = overload_detector_.update_level(view.now, port_->get_backlog_age(), datagrams.size());

@@ -58,6 +58,8 @@ struct BatchView {
   /// The operator asked this node to forward every packet, whatever the rules say.
   bool local_bypass = false;
   Health health = Health::kDown;
+  /// False if this node is a ready filter, and the trackers report that no router uses it.
+  bool may_be_routed = true;
 };
 
 /// One worker thread's access to the node. Only that thread calls it:

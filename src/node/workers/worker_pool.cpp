@@ -72,7 +72,8 @@ class WorkerPool::Worker final : public WorkerHandle {
              .cluster = state.cluster.get(),
              .cluster_generation = state.cluster_generation,
              .local_bypass = pool_.is_bypassed_.load(std::memory_order_relaxed),
-             .health = state.lease.get_health(now)};
+             .health = state.lease.get_health(now),
+             .may_be_routed = state.lease.used_filters.test(pool_.node_.id)};
     return view_;
   }
 

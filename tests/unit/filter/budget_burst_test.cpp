@@ -39,6 +39,24 @@ TEST(BudgetBursts, ServerTotalHoldsWhenAFloodResumes) {
   EXPECT_LE(admitted_count, kBound);
 }
 
+TEST(BudgetBursts, EachFloodedServiceAddsOnlyItsFirstAttemptsToTheServersTotal) {
+  for (const int flow_rate : {200, 1000, 10'000}) {
+    for (const uint32_t service_count : {2, 3, 16, 40}) {
+      std::string services;
+      for (uint32_t index = 0; index < service_count; ++index) services += fmt::format("'udp/{}',", 2000 + index);
+      TestFilter test(
+          fmt::format("[[server]]\naddress = '203.0.113.10'\nservices = [{}]\n[limits.default]\nflows_per_second = {}",
+                      services, flow_rate));
+      const int admitted_count = test.send_traffic(200'000, 200ms, [=](uint32_t number) {
+        return make_udp(make_spoofed_address(number), 1024, kServer, 2000 + number % service_count);
+      })[Reason::kAdmitted];
+      const double share_sum = std::max(1.0, service_count / 16.0);
+      EXPECT_LE(admitted_count, share_sum * flow_rate * (0.2 + 1) + service_count * (64 + 8))
+          << flow_rate << " " << service_count;
+    }
+  }
+}
+
 TEST(BudgetBursts, FilterStartsWithoutABurst) {
   TestFilter test("[limits.default]\nflows_per_second = 1000");
   test.context.share_start = test.context.now;

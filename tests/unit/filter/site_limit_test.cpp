@@ -246,6 +246,14 @@ TEST_P(SiteLimitTest, CrashOfOtherFiltersCostsAStreamNoPacket) {
   EXPECT_EQ(count_drops({0.85}, 1s), 0) << "after the trackers have removed them";
 }
 
+TEST_P(SiteLimitTest, CrashOfAllOtherFiltersCostsAStreamNoPacketIfTheTrackersNoticeIt) {
+  EXPECT_EQ(count_drops({0.85}, 1s), 0);
+  nodes[0].partition = 1;
+  EXPECT_EQ(count_drops({0.85}, 150ms), 0);
+  nodes[0].context.used_filters = 1;
+  EXPECT_EQ(count_drops({0.85}, 4s), 0);
+}
+
 TEST_P(SiteLimitTest, StreamNearItsLimitMovesWithoutALoss) { EXPECT_EQ(count_drops_of_moving_stream(0.95), 0); }
 
 TEST_P(SiteLimitTest, StreamMovesWithoutALossSoonAfterAFlood) {
@@ -303,6 +311,15 @@ TEST(SiteLimit, PartitionsTogetherPassAtMostTwiceTheLimitAtAnyLoad) {
       EXPECT_LT(sum_rates(site.offer_traffic(rates, 1s)), 2) << partition_count << " " << site_rate;
     }
   }
+}
+
+TEST(SiteLimit, FilterThatMissedTheStartOfAFloodBorrowsNothing) {
+  TestSite site(4);
+  site.nodes[3].partition = 1;
+  site.offer_traffic({5, 5, 5}, 2s);
+  site.nodes[3].partition = 0;
+  site.offer_traffic({5, 5, 5}, 130ms);
+  EXPECT_LT(site.offer_traffic({5, 5, 5, 5}, 1s)[3], 0.25 * (1 + 0.3));
 }
 
 TEST(SiteLimit, EachPulseStaysBelowTwiceTheLimit) {

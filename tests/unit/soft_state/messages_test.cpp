@@ -9,7 +9,7 @@ TEST(SoftStateMessages, SurviveTheEncodingAndRefuseTruncation) {
        std::vector<Message>{HintList{{{make_key(1), HintKind::kActiveFlow}, {ipv6_key, HintKind::kProvisionalFlow, 7}}},
                             RouteChange{5}, RouteChange{5, true}, RouteChangeReply{6},
                             FragmentReport{{{{{ipv6_key.remote, ipv6_key.server, 7}, {8, 9, true}}, true}}},
-                            LimitUsageReport{{{{ipv6_key.server, 9}, LimitUnit::kBytes, 1234}}},
+                            LimitUsageReport{{{{ipv6_key.server, 9}, LimitUnit::kBytes, 1234, 56}}},
                             FlowUsageReport{7, {{1, 2, {3, 4, 5, 6}}}}, ReplacementQuery{2}, ReplacementOffer{}}) {
     const Bytes encoded = encode_message(message);
     EXPECT_EQ(decode_message(encoded), message);
@@ -40,7 +40,7 @@ TEST(SoftStateMessages, OfRelease010StateNoUnit) {
     writer.write(uint16_t{1234});
   }
   const LimitUsageReport expected{{{{server, 9}, LimitUnit::kUnstated, 1234},
-                                   {{server, LimitKey::kFragmentsCode}, LimitUnit::kUnstatedFragments, 1234}}};
+                                   {{server, LimitKey::kFragmentsCode}, LimitUnit::kUnstatedFragments, 1234, 255}}};
   EXPECT_EQ(decode_message(encoded), Message{expected});
 }
 
