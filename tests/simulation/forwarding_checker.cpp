@@ -197,8 +197,13 @@ void ForwardingChecker::check_health() {
     // A tracker can submit a lapsed session that is still live elsewhere, which establishes nothing.
     if (record.highest_active_until || record.submission_time.value_or(0ms) < healthy_since_) return;
     if (world_.get_time() <= record.submission_time.value_or(kForever) + delay_max) return;
-    world_.report_finding(Finding::kEstablishmentSlow, "session {} is not established {} ms after its submission",
-                          index, to_milliseconds(delay_max));
+    // No node can establish a flow that only a tracker which has since failed has seen.
+    const bool is_unknown = has_new_fault && record.last_submission_time <= faults.last_start_time &&
+                            (record.submitters & ~faults.targeted_nodes).none() &&
+                            world_.scenario.pattern == "primary-failure";
+    world_.report_finding(is_unknown ? Finding::kLimitSoleMirrorCopy : Finding::kEstablishmentSlow,
+                          "session {} is not established {} ms after its submission", index,
+                          to_milliseconds(delay_max));
   });
 }
 

@@ -16,9 +16,11 @@ Duration compute_durability_delay(const SessionRecord& record, const Node& node)
 
 }  // namespace
 
-void SessionRegistry::record_submission(size_t index) {
+void SessionRegistry::record_submission(size_t index, NodeId tracker) {
   SessionRecord& record = records_[index];
   record.was_submitted = true;
+  record.last_submission_time = world_.get_time();
+  record.submitters[tracker] = true;
   if (!record.submission_time && !is_protected(index)) record.submission_time = world_.get_time();
 }
 

@@ -12,6 +12,9 @@ struct SessionRecord {
   /// The first submission by a tracker since the session was last protected.
   std::optional<Duration> submission_time;
   bool was_submitted = false;
+  Duration last_submission_time{};
+  /// The trackers that have ever submitted it.
+  NodeMask submitters;
   Duration establishment_time{};
   Duration last_packet_time{};
   /// The end of the idle timeout of the last packet.
@@ -37,7 +40,7 @@ class SessionRegistry final : public Observer {
  public:
   SessionRegistry(World& world, const RuleChecker& rules) : world_(world), rules_(rules) { world.add_observer(*this); }
 
-  void record_submission(size_t index);
+  void record_submission(size_t index, NodeId tracker);
   /// Every holder can be reached again, so unreachability explains no missing session from now on.
   void record_recovery();
   /// Ends the protection of a session that a known limit has lost.

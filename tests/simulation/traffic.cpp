@@ -81,9 +81,9 @@ void Traffic::send_packet(size_t index, bool is_outbound) {
 void Traffic::mirror_packet(NodeId tracker, size_t index) {
   Node& node = world_.nodes[tracker];
   if (!node.receive_packet(index) || (registry_.is_protected(index) && !world_.scenario.adopts_sessions)) return;
-  node.post_call([this, index](replication::Replica& replica, Instant now) {
+  node.post_call([this, index, tracker](replication::Replica& replica, Instant now) {
     const SessionEntry entry = make_session_entry(index);
-    registry_.record_submission(index);
+    registry_.record_submission(index, tracker);
     replica.submit_inserts({&entry, 1}, replication::InsertKind::kConfirmed, now);
   });
 }

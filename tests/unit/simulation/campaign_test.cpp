@@ -1,6 +1,5 @@
 #include "tests/simulation/campaign.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <thread>
@@ -82,10 +81,11 @@ TEST(Campaign, ReloadingVoterDelaysNoExpiryAfterARecovery) {
   expect_no_violation(generate_scenario(7'421'057), "partition {2} start=4797 duration=11429");
 }
 
-// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
 // The mirror sends every packet of one flow to the primary, from 1 ms before it fails until before the router notices.
-TEST(Campaign, SessionIsEstablishedInTimeAfterThePrimaryLosesPower) {
-  EXPECT_NONFATAL_FAILURE(expect_no_violation(generate_scenario(52'000'895), "power-loss {}+primary"), "has_violation");
+TEST(Campaign, OnlyAFlowThatNoSurvivingTrackerSawWaitsAfterThePrimaryLosesPower) {
+  const Scenario scenario = generate_scenario(52'000'895);
+  expect_no_violation(scenario, "power-loss {}+primary");
+  EXPECT_TRUE(Simulation(scenario).run_scenario().findings.contains(Finding::kLimitSoleMirrorCopy));
 }
 
 // Voter 0 gets the newest inserts beside a snapshot that includes them, and is then paused with its clock.
