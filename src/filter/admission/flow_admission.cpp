@@ -466,11 +466,14 @@ Reason FlowAdmission::admit_later_fragments(const Packet& packet, uint32_t count
   if (level == PairLevel::kWeak || first_reason == Reason::kExpectedReply) rank = Rank::kKnownAddress;
   if (level >= PairLevel::kStrong) rank = Rank::kVerified;
   if (meter_packets(packet, limits, pair_hash, count)) rank = Rank::kOverAllowance;
-  // One flow's fragments usually reach one filter, which may use more than its equal share while the site has room.
   const SiteLimit limit(state_.site_limits, {packet.destination, soft_state::LimitKey::kFragmentsCode}, server.index,
                         {limits.fragment_packets_per_second, UINT32_MAX}, now_, filters_in_use_);
+  // A running flow's fragments usually reach one filter, which may borrow for them. Attempts reach all filters alike.
+  const bool may_borrow = first_reason == Reason::kFragment || first_reason == Reason::kProvisional ||
+                          first_reason == Reason::kActiveFlow || first_reason == Reason::kExpectedReply;
+  const BucketTime debt = may_borrow ? limit.get_debt() : limit.get_equal_share_debt();
   const int lead = static_cast<int>(Rank::kOverAllowance) - static_cast<int>(rank);
-  if (limit.get_debt() > SiteLimit::kBurstDebt + lead * (SiteLimit::kDebtMax - SiteLimit::kBurstDebt) / 5) {
+  if (debt > SiteLimit::kBurstDebt + lead * (SiteLimit::kDebtMax - SiteLimit::kBurstDebt) / 5) {
     return Reason::kFragmentBudget;
   }
   if (!charger_.try_charge_site(rank, count, count * packet.ip_length)) return Reason::kSiteBudget;

@@ -32,7 +32,7 @@ class FlowAdmission {
   void classify_candidates(std::span<Candidate> candidates);
 
   /// Charges `count` later fragments like `packet` to the fragment limit, all or none. `first_reason` is that of their
-  /// first fragment.
+  /// first fragment, or kFragment if this filter lacks it.
   Reason admit_later_fragments(const Packet& packet, uint32_t count, Reason first_reason);
 
   /// Returns the admissions and challenge answers since the last call of clear_new_flows, which each

@@ -74,6 +74,7 @@ class SiteLimit {
 
   /// Returns the debt at construction: that of the equal share or that of borrowing, whichever is lower.
   BucketTime get_debt() const { return debt_; }
+  BucketTime get_equal_share_debt() const { return equal_share_debt_; }
   bool exceeds_equal_share() const { return equal_share_debt_ > kBurstDebt / 5; }
   /// Charges traffic that passes. `is_estimate` says that the counts are extrapolated from a sampled packet.
   void add_usage(uint32_t packet_count, uint32_t byte_count, bool is_estimate = false) const;

@@ -202,6 +202,16 @@ TEST(Fragments, WithoutASessionKeepToTheFragmentLimitAndToThatOfTheirRule) {
   EXPECT_NEAR(measure_forwarded_rate(allowed_site, kFlow), 2000, 100);
 }
 
+TEST(Fragments, OfAttemptsGetOnlyTheFiltersEqualShare) {
+  FragmentSite site(4, "[limits.default]\nfragment_packets_per_second = 400");
+  for (uint32_t number = 0; number < 800; ++number, site.advance_time(5ms)) {
+    for (const Bytes& fragment : build_fragments(make_udp(make_spoofed_address(number), 1024), 1, 2)) {
+      site.send_fragment(fragment);
+    }
+  }
+  EXPECT_NEAR(site.counts[Reason::kFragment], 100 * 4.3, 10);
+}
+
 TEST(Fragments, PassAtOnceInOtherModesAndSurviveAChangeOfMode) {
   const PacketSpec flow = make_udp(kPlayer, 5000, parse_address("192.0.2.1"));
   const std::string prefix = "[[protected]]\nprefix = '192.0.2.0/24'\nservices = ['udp/27015']\n";
