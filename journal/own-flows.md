@@ -31,6 +31,9 @@ A lost or late mirror copy makes an answer look unprompted. A first version let 
 independent check then saw a half-open flow pass one. Only the rules that name sources are skipped now: they say who may not start
 a flow, whereas the others describe packets that no server should get.
 
+No wait is long enough: mirror queues reach 10 to 20 ms on an idle machine, and one lab run had 818 false hints. So the filter is the
+second witness. It ignores the hint of a flow that it has admitted, or whose query it has just passed.
+
 ## Idle connections
 
 The first keepalive comes after 2 hours, and a TCP session expires after 15 minutes.

@@ -294,7 +294,7 @@ void Filter::cap_sessions(const rules::RuleSet& rules) {
     }
     const Verdict denial = verdicts_[state.index];
     if (denial.reason != Reason::kDenyRule || !denies_sources(denial.rule_index) || !packet->has_ports() ||
-        !state_.flow_cache.locate_flow(state.flow_hash).expects_reply(now)) {
+        !state_.flow_cache.locate_flow(state.flow_hash).has_entry(FlowCache::EntryKind::kExpectedReply, now)) {
       continue;
     }
     Verdict verdict;

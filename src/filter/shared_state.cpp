@@ -42,6 +42,16 @@ bool SharedState::record_challenge_answer(const SessionKey& key, FlowCache::Time
   return true;
 }
 
+void SharedState::add_expected_reply(const Hint& hint, FlowCache::Time now) {
+  const uint64_t hash = hash_flow(hint.key);
+  if (flow_cache.locate_flow(hash).has_entry(FlowCache::EntryKind::kProvisional, now) ||
+      admitted_queries.find_value(hash, now)) {
+    return;
+  }
+  insert_entry(hash, make_entry(hint, address_index), now);
+  contacted_pairs.insert_pair(address_index.hash_pair(hint.key.remote, hint.key.server), now, 0);
+}
+
 void SharedState::add_hints(std::span<const Hint> hints, Instant now) {
   constexpr size_t kPrefetchCount = 32;
   for (size_t index = 0; index < hints.size(); ++index) {
@@ -56,12 +66,10 @@ void SharedState::add_hints(std::span<const Hint> hints, Instant now) {
     const Hint& hint = hints[index];
     if (hint.kind == HintKind::kChallengeAnswer) {
       record_challenge_answer(hint.key, FlowCache::to_time(now));
+    } else if (hint.kind == HintKind::kExpectedReply) {
+      add_expected_reply(hint, FlowCache::to_time(now));
     } else if (hint.kind != HintKind::kFirstFragment) {
       insert_entry(hash_flow(hint.key), make_entry(hint, address_index), FlowCache::to_time(now));
-    }
-    if (hint.kind == HintKind::kExpectedReply) {
-      contacted_pairs.insert_pair(address_index.hash_pair(hint.key.remote, hint.key.server), FlowCache::to_time(now),
-                                  0);
     }
   }
 }

@@ -54,6 +54,10 @@ struct SharedState {
   /// Makes the workers forward the hinted flows, within their budgets. Any thread may call it.
   void add_hints(std::span<const Hint> hints, Instant now);
 
+  /// A tracker takes an answer for a request if the mirror loses or delays its cause. So the filter that admitted that
+  /// cause ignores the hint.
+  void add_expected_reply(const Hint& hint, FlowCache::Time now);
+
   /// Returns the hash that the workers compute for the flow's packets.
   uint64_t hash_flow(const SessionKey& key) const;
   void insert_entry(uint64_t hash, FlowCache::Entry entry, FlowCache::Time now) const {
@@ -93,6 +97,7 @@ struct SharedState {
     rate_meter.prefault_memory();
     unused_answers.prefault_memory();
     contacted_pairs.prefault_memory();
+    admitted_queries.prefault_memory();
   }
 
   SiteBudgets site_budgets;
@@ -117,6 +122,8 @@ struct SharedState {
   FragmentBuffer fragment_buffer{address_index, flow_hash};
   /// The number of TCP challenges that an address has answered, less its SYNs that this filter has admitted since.
   PairCache unused_answers{size_t{1} << 15, FlowCache::kRetryAgeMax};
+  /// By flow hash. A query starts no flow, and trackers do not record it.
+  PairCache admitted_queries{size_t{1} << 14, FlowCache::to_time(std::chrono::seconds(1))};
   /// The address pairs of the hints of expected replies.
   PairCache contacted_pairs{size_t{1} << 15, FlowCache::to_time(std::chrono::minutes(15))};
 };

@@ -416,6 +416,9 @@ Reason FlowAdmission::admit_with_rank(const Candidate& candidate, Rank rank, boo
 }
 
 [[gnu::noinline]] void FlowAdmission::record_admission(const Candidate& candidate, Rank rank) {
+  if (candidate.traffic_class == TrafficClass::kQuery) {
+    state_.admitted_queries.insert_pair(candidate.flow_hash, cache_time_, 0);
+  }
   // A server may answer a query with a challenge, and the browser then repeats the query at once. A TCP flow is
   // adopted only if its next packet passes too.
   if ((candidate.traffic_class == TrafficClass::kQuery || candidate.traffic_class == TrafficClass::kOutOfState) &&

@@ -76,11 +76,11 @@ bool FlowCache::Flow::has_urgent_entry() const {
   return entry.kind != EntryKind::kProvisional || entry.is_in_handshake();
 }
 
-bool FlowCache::Flow::expects_reply(Time now) const {
+bool FlowCache::Flow::has_entry(EntryKind kind, Time now) const {
   const unsigned matches = match_entries();
   if (matches == 0) return false;
   const uint64_t word = line_->entries[std::countr_zero(matches)].load(std::memory_order_relaxed);
-  return unpack_entry(word).kind == EntryKind::kExpectedReply && !is_expired(word, now);
+  return unpack_entry(word).kind == kind && !is_expired(word, now);
 }
 
 std::optional<Entry> FlowCache::Flow::touch_entry(Time now, Renewal renewal,

@@ -99,8 +99,8 @@ class FlowCache::Flow {
 
   /// Returns whether the flow is hinted or still in its handshake. The entry may have expired.
   bool has_urgent_entry() const;
-  /// Returns whether the flow has an unexpired hint of an expected reply.
-  bool expects_reply(Time now) const;
+  /// Returns whether the flow has an unexpired entry of `kind`, and counts no packet.
+  bool has_entry(EntryKind kind, Time now) const;
 
   /// Returns the flow's unexpired entry, and then counts a packet. Renewal::kAll is for when no tracker renews hints.
   /// Renewal::kProvisional lowers the rank to Rank::kRetry, unless it is Rank::kVerified and `may_stay_verified`

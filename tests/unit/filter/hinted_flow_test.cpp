@@ -50,6 +50,20 @@ TEST(ExpectedReply, OfARecentlyContactedAddressGoesBeforeAFloodWithoutItsHint) {
   }
 }
 
+TEST(ExpectedReply, IsIgnoredByTheFilterThatAdmittedTheCauseOfTheServersPacket) {
+  TestFilter test;
+  const PacketSpec join = make_udp(kPlayer, 5000);
+  PacketSpec query = make_udp(kPlayer, 5001);
+  query.payload = to_byte_view("\xff\xff\xff\xffTSource Engine Query");
+  for (const auto& [packet, reason] : {std::pair{join, Reason::kProvisional}, {query, Reason::kQuery}}) {
+    ASSERT_TRUE(test.is_forwarded(packet));
+    test.context.now += 500ms;
+    add_hint(test, packet, HintKind::kExpectedReply);
+    EXPECT_EQ(test.get_reason(packet), reason);
+  }
+  EXPECT_TRUE(test.state.contacted_pairs.is_empty(FlowCache::to_time(test.context.now)));
+}
+
 TEST(OtherHints, DoNotOverrideADenyRule) {
   TestFilter test("[[rule]]\naction = 'deny'\nsource = '198.51.100.1'");
   add_hint(test, make_udp(kPlayer, 53), HintKind::kExpectedReply);

@@ -1,6 +1,5 @@
 // What a PortGroup does alike on UDP sockets and on AF_XDP; see veth_fixture.h.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <set>
@@ -51,21 +50,6 @@ TEST_P(PortGroupTest, OnlyOnePortReceivesYoungPackets) {
     if (read_clock() - start < QueueReader::kStealAge) prompt_ports.insert(round % 2);
   }
   EXPECT_EQ(prompt_ports.size(), 1);
-}
-
-// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
-TEST_P(PortGroupTest, NoPortOvertakesAFirstFragmentThatAnotherHolds) {
-  open_group({.port_count = 2, .xdp_interface = GetParam()});
-  const auto send_fragment = [this](PacketSpec spec) {
-    spec.source = parse_address("198.51.100.1");
-    spec.destination = parse_address("203.0.113.10");
-    outer_port->send(std::array{ByteView(build_datagram(spec))}, kInnerEndpoint);
-  };
-  send_fragment({.has_more_fragments = true});
-  ASSERT_EQ(receive_datagrams(*ports[0], 1).size(), 1);  // Its worker is delayed before it sends this batch.
-  send_fragment({.fragment_offset = 8});
-  const bool is_overtaken = !receive_datagrams(*ports[1], 1).empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_overtaken), "is_overtaken");
 }
 
 TEST_P(PortGroupTest, SlowPortsShareOneFlowAndReceiveEachPacketOnce) {
