@@ -43,7 +43,7 @@ Skipping version numbers was rejected. The missing nodes may hold any number, si
 
 ## Cost
 
-The change removes about 330 source lines of heuristics and adds about 500, of which 260 are the `restore` and `bootstrap` commands and the permit.
+The change removes about 340 source lines of heuristics and adds about 530, of which 260 are the `restore` and `bootstrap` commands and the permit.
 The estimate had been 240 and 200. A site that has lost every voter's data now waits for its operator.
 
 ## Three faults of catch-up
