@@ -165,7 +165,8 @@ bool History::may_lack_quorum(const Interval& interval) const {
             .contains(interval);
     if (!is_settled && has_tracker(fault.nodes) && (!fault.is_link_fault() || has_tracker(fault.peers))) return true;
     topology.add_fault(fault);
-    has_fault = true;
+    // Filters that stop in order delay no session, however quickly one follows another.
+    has_fault = has_fault || fault.kind != FaultKind::kDrain;
   }
   return has_fault && !topology.has_quorum(voters_, filters_);
 }

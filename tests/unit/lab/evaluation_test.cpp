@@ -284,6 +284,14 @@ TEST_F(EvaluationTest, JoinsAreCheckedDuringFaultsThatLeaveAQuorum) {
   expect_violations(Promise::kP4, 0);
 }
 
+TEST_F(EvaluationTest, ARollingUpgradeOfTheFiltersExcusesNoLateSession) {
+  for (NodeId filter = 4; filter < 7; ++filter)
+    add_fault(FaultKind::kDrain, filter, filter * 100ms, filter * 100ms + 50ms);
+  evaluate_record(make_record(Purpose::kDeadlineProbe, 1250ms, 0));
+  EXPECT_EQ(findings_.late_sessions.count, 1);
+  expect_violations(Promise::kP1, 1);
+}
+
 TEST_F(EvaluationTest, TheFlowBudgetIsCheckedWithoutAQuorum) {
   cut_off_filters();
   const std::array<BudgetRate, 2> rates{{{1000}, {1000, 9000}}};
