@@ -86,3 +86,14 @@ hypervisor withheld.
 In `primary-failure` establishment paused for 110 ms. Of the 184 ms in `chaos` seed 3, the lab's own late probe took 170 ms.
 The longest gap of any session was 100 ms, except for 1.1 s in the second `rule-races`. There a pause and a kill of two
 filters were 0.9 s apart, so a session with one packet per second could lose two in a row. That cause is inferred, not traced.
+
+## Partial failures
+
+| Fault | Choice | Rejected on paper |
+|---|---|---|
+| CPU starvation | SIGSTOP and SIGCONT in a period of 10 ms, which is below BFD's interval | A cgroup quota needs root and a writable hierarchy. A competing thread starves every node on a machine with 2 cores. |
+| Loss between nodes | nftables at the input hook, with an MTU of 1,500 and no TSO | The link proxy ends TCP, so it cannot lose a segment. The kernel had no netem. With loopback's own MTU, one drop takes 64 KB, and a bulk transfer meets far fewer losses. |
+| The router's link | The same, ended by a set element's timeout | A second `nft` process would add its start-up time to the 70 ms |
+
+On 6a3d1eb the three scenarios gave 3,952 ms of loss with 4,868 disconnected sessions; sessions for 99.56% of the handshakes; and an
+outage of 822 ms. Random faults do not draw these kinds, so existing seeds keep their meaning.

@@ -111,3 +111,24 @@ Three older scenarios that no test runs failed once admission had changed:
 | `join-under-attack` | 75% of TCP joins | Three services of 1,000 flows per second exceed a server's capacity of 2,000 | It states 333 per service, the same total: 100% |
 | `join-under-retrying-attack` | 93% after that change | 102,500 retries per second exceeded 100,000 challenges | The default is 250,000: 99.96% |
 | `forged-weak-flood` | 395,000 packets per second reach the server | Active flows add their 200,000 | Its bound rose from 219,900 to 425,600. That is a cost of hints. |
+
+## What the reports of 6a3d1eb omitted
+
+| Omission | Cause | Now |
+|---|---|---|
+| `flood-heavy` had no propagation sample, and its late sessions were excused | Its table is 93% full, and a filter that sheds a flood reports pressure. Together they counted as a full table. | Pressure also needs a rising count of refused sessions |
+| The maximum propagation was low in runs with thousands of late sessions | Only 500 joins per second are sampled, and the ramp was apart | The maximum covers every late session. Adding them to the histogram was rejected: 400,000 would replace the percentiles. |
+| Joins that waited at the end of the run, or while no filter was `ready` | Their samples were discarded | They count with the time that they waited |
+| Late sessions during the upgrade of three filters were excused | Each drain counted until 1 s after its rejoin, so most filters seemed stopped | Drains of filters alone excuse nothing |
+| Delays at a paused filter, and in a send call of over 1 ms | Excluded | Counted, the second without the call's whole milliseconds |
+
+## The site's budget of new flows
+
+Two large runs reported a million new flows above the site's budget. That number is only the checker's threshold, 2 s of the
+budget. The first suspects were the filters' leases of tokens and their divisor. But with half-open floods at the popular servers, the
+filters' own counters showed 10.23 million admissions in 20 s, against a budget of 10 million and the first burst. 16 filters in an upgrade
+forwarded 497,000 per second, and `novagrid-default-budgets` at full size had no violation in 130 s.
+
+A UDP flood across ports gave the same message on 4 cores, every 2 s. The filters counted 12.19 million packets as replies to closed
+ephemeral ports, and 45,000 as new flows; the lab counted 12.14 million. Replies are charged to the site's packets and bytes, not to
+its flows, so the checker was wrong. The files of the two large runs are lost, so it is not proven that they had such a flood.

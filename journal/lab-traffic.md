@@ -144,3 +144,29 @@ its own cores.
 `per-packet` at 400,000 packets per second, on a busy machine: no loss, 317,000 to 331,000 packets per filter CPU-second, and 1.5
 lab cores. On a filter's core the NAPI thread took 31% and the worker 21%. So veth's own receive path, which copies the packet and
 frees memory of another core, costs more than the product does.
+
+## Why the median delay doubled after 1fad856
+
+The same product showed twice the median added delay under the newer lab. A thread sends 4 ms of flood within 0.5 to 0.9 ms, so a
+player's delay depends mostly on whether its batch leaves before or after that. A batch leaves when it has 512 datagrams, and
+otherwise last. At 1fad856, handshakes and the floods that are too slow for bursts went into the same batch first, and filled it
+before the bursts. The interleaver now holds those back, so the players wait behind the whole flood.
+
+Two filters of 6a3d1eb under 2.8 Mpps from one thread, 8 s per run, alternating; median delay in ms:
+
+| Load | Lab of 1fad856 | Lab of 6a3d1eb |
+|---|---|---|
+| 6,000 players, and 200,000 SYNs per second that fill the old batch | 0.23, 0.24, 0.24 | 0.51, 0.56, 0.58 |
+| The same with 10,000 SYNs, so that neither lab fills it | 0.35, 0.37, 0.37 | 0.38, 0.40, 0.37 |
+| 15,000 players, whose joins fill the old batch | 0.15, 0.16, 0.16 | 0.50, 0.49, 0.44 |
+
+| Change to the newer lab, with the third load | Median |
+|---|---|
+| Every denied burst is written anew. The first guess was that a faster lab sends steeper bursts. | 0.49, 0.49 |
+| A large client packet no longer flushes the batches. That was the second guess. | 0.47, 0.50, 0.46 |
+| Clients are not interleaved | 0.21, 0.17 |
+| The batches are flushed before the floods | 0.14, 0.14 |
+
+The order stays. Players at the head of a batch would find room in an overflowing queue more often than on a real link, which
+would flatter every overload scenario. The delay is an upper bound, and only spreading the bursts over the batch interval would
+remove the lab's part. That costs the lab and the filters a wake-up per burst, and was not tried.
