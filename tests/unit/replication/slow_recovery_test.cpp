@@ -1,4 +1,4 @@
-// Each test shows a known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+// The test shows a known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
@@ -13,7 +13,7 @@ bool has_live_session(TestCluster& cluster, const SessionKey& key) {
   return cluster.get_node(0).table.find(key).has_value();
 }
 
-TEST(KnownClockIssues, SessionExpiresWithinItsBoundAfterASlowRecovery) {
+TEST(SlowRecovery, SessionExpiresWithinItsBoundAfterASlowRecovery) {
   constexpr auto kIdleTimeout = 1s;
   constexpr Duration kLoadDuration = 2s;
   TestCluster cluster{2, 2};
