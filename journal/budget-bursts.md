@@ -18,7 +18,9 @@ The burst of first attempts fell from 0.5 s to 0.4 s, and that of rank 1 above a
 
 The closer ranks failed at 50 tokens per second and filter: in 4 of 7 independent checks, a flood's reserve tokens refused a client that had answered its
 challenge. So below 100 per second a level stays worth over a token. The server's total then exceeded its bound by up to 72 flows of 200. A slow token now
-counts in full until it would pass its own tolerance, which left 27, and a service stops counting as quiet at a sixth of a second of debt, which left none.
+counts in full until it would pass its own tolerance, which left 27, and a service stops counting as quiet at a sixth of a second of debt, which left up to 10.
+Its load alone cannot show a flood just above its share before 16 to 24 packets per filter, so that exemption also ends while the total is exceeded by 17 tokens.
+With 12 or 15, a quiet service lost joins at 16 tokens per second.
 
 Two excesses remain. A flood's first 64 attempts at each service look like a quiet service's joins. And at under 4 tokens per second and filter, a
 retrying flood gets 7 tokens at once: each rank must lead the next by a whole token, and has a reserve of two.

@@ -11,7 +11,7 @@ enum class FlowStage : uint8_t { kHandshake, kFirstPacket, kRunning };
 /// that repeat for ever then cannot make new ones contend at other servers.
 constexpr uint32_t kRunningRateDivisor = 5;
 
-/// Within its own budget, a service with less load is not held to its share: it could burden no server.
+/// A service with less load is held to its share only after the others, because it could burden no server.
 constexpr uint32_t kQuietServiceRateMax = 128;
 constexpr BucketTime kQuietServiceDebtMax = kBucketSecond / 6;
 
@@ -91,12 +91,13 @@ void BudgetCharger::add_server_charge(const Candidate& candidate, TrafficClass t
   }
   // Each service keeps an equal share, and a sixteenth however many services its server has.
   const uint32_t divisor = std::min<uint32_t>(candidate.service->entry_service_count, DebtDiscount::kFactorMax);
-  const bool may_be_quiet = bucket.total.get_debt(limiter_.get_time()) <= kQuietServiceDebtMax;
-  const uint32_t share = std::max(candidate.rate / divisor, may_be_quiet ? kQuietServiceRateMax : 0);
-  const bool may_exceed_share = candidate.budget->load.may_exceed(share, load_epoch_);
+  const LoadMeter& load = candidate.budget->load;
+  const bool may_exceed_share = load.may_exceed(candidate.rate / divisor, load_epoch_);
+  const bool is_quiet = !load.may_exceed(kQuietServiceRateMax, load_epoch_) &&
+                        bucket.total.get_debt(limiter_.get_time()) <= kQuietServiceDebtMax;
   limiter_.share_last_charge(
       bucket, state_.budgets.find_server_totals(candidate.server.index, candidate.service->entry_index).buckets[*index],
-      may_exceed_share && !is_verified ? divisor : 1);
+      may_exceed_share && !is_verified ? divisor : 1, is_quiet);
 }
 
 bool BudgetCharger::add_provisional_charge(const Candidate& candidate, Priority priority) {

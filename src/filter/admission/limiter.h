@@ -72,18 +72,18 @@ class Limiter {
 
   /// Counts the last pending charge, which is for `bucket`, towards `shared` too, a total of several buckets that
   /// refuses nothing itself. While that total is exceeded, the charge costs `bucket` `cost_factor` times as much. That
-  /// lowers the bucket's rate and keeps the order of its ranks.
-  void share_last_charge(RankedBucket& bucket, TokenBucket& shared, uint32_t cost_factor) {
+  /// lowers the bucket's rate and keeps the order of its ranks. With `is_quiet`, the total may be exceeded a little
+  /// more.
+  void share_last_charge(RankedBucket& bucket, TokenBucket& shared, uint32_t cost_factor, bool is_quiet) {
     Charge& last = charges_[charge_count_ - 1];
     const BucketTime debt = read_debt(shared, last.cost);
     // Above the debt of `bucket`, so that a bucket without competitors keeps its rate.
-    const BucketTime tolerance =
-        std::max(kBaseTolerance + kReserveLevel * kLevelStepMin, bucket.get_debt(now_)) + last.cost;
-    if (debt <= tolerance + std::max(kBucketSecond, DebtDiscount::kFactorMax * last.cost)) {
+    const BucketTime tolerance = std::max(kBaseTolerance, bucket.get_debt(now_)) + last.cost;
+    if (debt <= kBaseTolerance + last.cost + std::max(kBucketSecond, DebtDiscount::kFactorMax * last.cost)) {
       SEAWALL_ASSERT(charge_count_ < charges_.size());
       charges_[charge_count_++] = {&shared, nullptr, last.cost};
     }
-    if (debt <= tolerance || cost_factor == 1) return;
+    if (debt <= tolerance + (is_quiet ? kQuietTokenCount * last.cost : 0) || cost_factor == 1) return;
     last.cost_factor = cost_factor;
     // In full the token uses up the burst sooner, but beyond its own tolerance it would block better ranks.
     if (last.cost * cost_factor > last.headroom) last.discount = &bucket.discount;
@@ -115,6 +115,7 @@ class Limiter {
   static constexpr BucketTime kLevelStepMin = kBucketSecond / 80;
   static constexpr int kLevelsPerRank = Priority::kSublevelMax + 1;
   static constexpr int kReserveLevel = 5 * kLevelsPerRank + 1;
+  static constexpr BucketTime kQuietTokenCount = DebtDiscount::kFactorMax + 1;
   static constexpr BucketTime kReserveDivisor = 16;
   static constexpr BucketTime kLeaseDuration = kBucketSecond / 1000;
   static constexpr BucketTime kLeasedTokenCountMax = 64;

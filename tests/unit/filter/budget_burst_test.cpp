@@ -39,6 +39,31 @@ TEST(BudgetBursts, ServerTotalHoldsWhenAFloodResumes) {
   EXPECT_LE(admitted_count, kBound);
 }
 
+TEST(BudgetBursts, ServerTotalHoldsWhenAFloodBeginsAtThreeOfSixServices) {
+  TestFilter test(
+      "[[server]]\naddress = '203.0.113.10'\n"
+      "services = ['udp/2000', 'udp/2001', 'udp/2002', 'udp/2003', 'udp/2004', 'udp/2005']\n"
+      "[limits.default]\nflows_per_second = 200");
+  test.context.filters_in_use = 4;
+  for (const int packet_rate : {100, 200, 250, 400, 1000}) {
+    int excess_max = 0;
+    for (int phase = 0; phase < 10; ++phase) {
+      test.context.now += 100'050ms;
+      int excess = 0;
+      for (int step = 0; step < 150; ++step) {
+        excess +=
+            test.send_traffic(packet_rate, 20ms,
+                              [](uint32_t number) {
+                                return make_udp(make_spoofed_address(number), 1024, kServer, 2000 + number % 4 % 3);
+                              })[Reason::kAdmitted] -
+            1;
+        excess_max = std::max(excess_max, excess);
+      }
+    }
+    EXPECT_LE(excess_max, 50 + 4) << packet_rate;
+  }
+}
+
 TEST(BudgetBursts, EachFloodedServiceAddsOnlyItsFirstAttemptsToTheServersTotal) {
   for (const int flow_rate : {200, 1000, 10'000}) {
     for (const uint32_t service_count : {2, 3, 16, 40}) {
