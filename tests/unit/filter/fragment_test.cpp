@@ -163,6 +163,21 @@ TEST(Fragments, PassTheDenyRulesAfterTheirAllowRuleButNotThoseBefore) {
   }
 }
 
+// The later fragments then name those options as their protocol, whereas the first one is UDP.
+TEST(Fragments, OfAnAllowedIpv6PacketMayStartWithDestinationOptions) {
+  FragmentSite site(
+      1, kIpv6Prefix + "[[rule]]\naction = 'allow'\nsource_port = 53\n[[rule]]\naction = 'deny'\nfragment = 'any'");
+  PacketSpec reply = kIpv6Flow;
+  reply.protocol = kProtocolDestinationOptions;
+  std::vector<Bytes> fragments = build_fragments(reply, 1, 2, 64);
+  // Options with padding only, and a UDP header from port 53.
+  const Bytes headers{kProtocolUdp, 0, 1, 4, 0, 0, 0, 0, 0, 53, 4, 29, 0, 120, 0, 0};
+  std::ranges::copy(headers, fragments[0].end() - 64);
+  site.send_fragments(fragments, true);
+  EXPECT_EQ(site.forwarded, fragments);
+  EXPECT_EQ(site.counts, (Counts{{Reason::kAllowRule, 2}}));
+}
+
 TEST(Fragments, ReachNoClosedPortByAnAllowRuleForLaterOnes) {
   FragmentSite site(1, "[[rule]]\naction = 'allow'\nfragment = 'later'");
   site.send_fragments(build_fragments(make_udp(kPlayer, 5000, kServer, 1053), 1));
