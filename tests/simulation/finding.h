@@ -38,6 +38,7 @@ enum class Finding : uint8_t {
   kExceptionForcedRecovery,
   kExceptionStoppedClock,
   kExceptionDamagedMemory,
+  kKnownIssueHiddenRouter,
 };
 
 inline constexpr std::array kFindingNames = {
@@ -69,6 +70,7 @@ inline constexpr std::array kFindingNames = {
     "exception-forced-recovery",
     "exception-stopped-clock",
     "exception-damaged-memory",
+    "known-issue-hidden-router",
 };
 
 inline std::string_view to_string(Finding finding) { return kFindingNames.at(static_cast<size_t>(finding)); }

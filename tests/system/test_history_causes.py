@@ -95,10 +95,10 @@ def test_mode_applies_although_no_stored_rule_set_has_it(cluster: LocalCluster) 
     wait_until(lambda: [cause["end"] is not None for cause in get_causes(cluster, "mode")] == [True], 10)
 
 
-def test_timed_blocks_take_their_documented_share_of_a_small_history(
-    create_cluster: Callable[..., LocalCluster], tmp_path: Path
+def test_timed_blocks_do_not_displace_the_sessions_of_a_small_history(
+    create_cluster: Callable[..., LocalCluster], tmp_path: Path, request: pytest.FixtureRequest
 ) -> None:
-    """Each segment has 40 KB of blocks beside 32 KiB of starts, so 1 MiB keeps over 20,000 starts."""
+    """The 56,000 starts take 875 KiB of the 1 MiB. Beside 40 KB of blocks per segment, over 20,000 remain."""
     cluster = create_cluster("--filters", 2)
     path = cluster.directory / "cluster.toml"
     path.write_text(path.read_text().replace("history_mebibytes = 4096", "history_mebibytes = 1"))
@@ -109,12 +109,14 @@ def test_timed_blocks_take_their_documented_share_of_a_small_history(
         rows = (f"tcp,192.0.2.{index + 1},{port},198.51.100.7,22,strong,long\n" for port in range(1000, 3000))
         (tmp_path / "sessions.csv").write_text(HEADER + "".join(rows))
         cluster.run("sessions", "import", tmp_path / "sessions.csv")
-        cluster.run("sessions", "history", "--client", f"{CLIENT}:1000")  # The trackers then write their starts.
+        (first_session,) = cluster.run_json("sessions", "history", "--client", f"{CLIENT}:1000")["sessions"]
     (session,) = cluster.run_json("sessions", "history", "--client", "192.0.2.19:1000")["sessions"]
     assert session["start"] is not None
     assert sum(path.stat().st_size for path in (cluster.directory / "data/tracker-1/history").iterdir()) <= 1 << 20
     causes = cluster.run_json("sessions", "history", "--client", "203.0.113.0")["causes"]
     assert [(cause["kind"], cause["end"]) for cause in causes] == [("block", None)]
+    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="segments list every block"))
+    assert first_session["start"] is not None
 
 
 def test_history_names_the_rules_that_keep_a_client_from_joining(cluster: LocalCluster, tmp_path: Path) -> None:

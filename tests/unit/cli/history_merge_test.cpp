@@ -55,7 +55,7 @@ TEST(HistoryMerge, DoesNotTrustARecordThatSpansItsTrackersDowntime) {
   EXPECT_EQ(lives, json::parse(R"([[100, 500, "expired"], [900, null, "live"]])"));
 }
 
-/// A known issue of the README. Tracker "a" held the session before the log did, and was then cut off.
+/// Tracker "a" held the session before the log did, and was then cut off.
 TEST(HistoryMerge, ListsASessionOnceIfACutOffTrackerRecordedAnotherStart) {
   json early = make_session("live", 100, nullptr);
   early["has_gap"] = true;

@@ -1,5 +1,6 @@
 #include "tests/simulation/campaign.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <thread>
@@ -58,6 +59,14 @@ TEST(Campaign, SeedsWithTwoRoutersAndRestoresHaveNoViolation) {
   EXPECT_EQ(result.violating_run_count, 0) << format_campaign(result);
   EXPECT_GT(result.restore_count, 10);
   EXPECT_LT(result.invalid_run_count, 100);
+}
+
+// Expected to fail: a known issue of the README.
+TEST(Campaign, InsertsWaitForASecondRouterThatUsesOnlyACutOffFilter) {
+  const Scenario scenario = extend_scenario(generate_scenario(3517), true);
+  const Findings findings = Simulation(scenario).run_scenario().findings;
+  EXPECT_FALSE(has_violation(findings)) << format_scenario(scenario);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(findings.contains(Finding::kKnownIssueHiddenRouter)), "HiddenRouter");
 }
 
 // Only the router whose session is up notices the pause.
