@@ -138,6 +138,7 @@ class AttackMonitor::Implementation {
       if (node.role == Role::kFilter) filters.push_back(node);
       if (node.is_voter && node.id != context_.get_node().id) voters.push_back(node);
     }
+    std::atomic<bool> has_preceding_voter = false;
     std::atomic<bool> has_other_collector = false;
     std::atomic<bool> has_other_notifier = false;
     std::atomic<size_t> count_without_url = 0;
@@ -145,12 +146,16 @@ class AttackMonitor::Implementation {
     call_nodes(voters, [&](const NodeConfig& voter) {
       const VoterAbilities abilities = fetch_changes(voter);
       if (!abilities.has_webhook_url) ++count_without_url;
-      if (!abilities.can_collect || voter.id > context_.get_node().id) return;
+      if (voter.id > context_.get_node().id) return;
+      has_preceding_voter = true;
+      if (!abilities.can_collect) return;
       has_other_collector = true;
       if (abilities.has_webhook_url) has_other_notifier = true;
     });
     attacks::Measurement measurement = start_measurement();
-    can_collect_ = has_other_collector || fetch_reports(filters, measurement.report);
+    const bool could_collect = can_collect_.exchange(has_other_collector || fetch_reports(filters, measurement.report));
+    // The first filter answers all voters in the same interval, so a preceding one gets an interval to report that.
+    if (can_collect_ && !could_collect && has_preceding_voter && !has_other_collector) return;
     const bool is_collector = can_collect_ && !has_other_collector;
     if (has_url) {
       webhook_duty_ = can_collect_ && !has_other_notifier ? Duty::kPost : Duty::kNone;
