@@ -211,7 +211,7 @@ bool Administrator::is_wait_permitted() const {
 }
 
 bool Administrator::have_voters_lost_disks() const {
-  return (world_.fault_history.disk_fault_nodes & world_.select_nodes(&Node::is_voter)).count() >= 2;
+  return (world_.fault_history.lost_disk_nodes & world_.select_nodes(&Node::is_voter)).count() >= 2;
 }
 
 bool Administrator::needs_restore() const {

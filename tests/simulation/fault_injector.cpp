@@ -223,6 +223,7 @@ bool FaultInjector::kill_node(const Fault& fault, Node& node, Random& random) {
   node.disk.replace_content(fault.disk, random);
   if (random.draw_percent(50)) node.memory.discard_checkpoint();
   world_.fault_history.disk_fault_nodes[node.get_id()] = true;
+  world_.fault_history.lost_disk_nodes[node.get_id()] = true;
   world_.notify_observers(&Observer::on_disk_lost, node, previous_rule_version);
   return true;
 }

@@ -129,10 +129,15 @@ bool Simulation::run_until_converged(Duration timeout) {
     return world_.scenario.postpones_faults && std::ranges::any_of(world_.nodes, is_in_backoff) &&
            std::ranges::all_of(world_.nodes, is_excused);
   };
-  return run_until([&] { return is_stable() || has_only_backoffs(); }, timeout + get_stable_duration(),
-                   "convergence") &&
-         (!has_only_backoffs() || run_until(is_stable, kBackoffMax + get_stable_duration(), "the end of a backoff")) &&
-         !administrator_.has_restored();
+  const auto has_no_backoff = [this] { return std::ranges::none_of(world_.nodes, is_in_backoff); };
+  timeout += get_stable_duration();
+  if (!run_until([&] { return is_stable() || has_only_backoffs(); }, timeout, "convergence")) return false;
+  if (has_only_backoffs()) {
+    if (!run_until(has_no_backoff, kBackoffMax, "the end of a backoff")) return false;
+    unstable_time = world_.get_time();
+    if (!run_until(is_stable, timeout, "convergence")) return false;
+  }
+  return !administrator_.has_restored();
 }
 
 Duration Simulation::get_stable_duration() const {

@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 import tomllib
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
@@ -257,6 +258,39 @@ def test_the_only_remaining_volume_starts_the_site_by_command(
     assert get_server_addresses(site) == [BACKUP_SERVER]
 
 
+def recover_from_earlier_disks(nodes: NodeProcesses, earlier_data: Path, absent_name: str) -> None:
+    """Gives up the changes since `earlier_data` was copied, which only the stopped node `absent_name` keeps."""
+    nodes.site.stop()
+    names = [name for name in TRACKERS + FILTERS if name != absent_name]
+    for name in names:
+        shutil.rmtree(nodes.site.directory / "data" / name)
+        (earlier_data / name).rename(nodes.site.directory / "data" / name)
+    nodes.start_nodes(names)
+    nodes.force_recovery()
+
+
+def test_every_node_serves_a_version_that_two_primaries_made_at_different_times(
+    site: LocalCluster, nodes: NodeProcesses, tmp_path: Path
+) -> None:
+    """A failover during a push leaves such copies only in a race, so the test repeats the push after a recovery."""
+    site.stop()
+    earlier_data = shutil.copytree(site.directory / "data", tmp_path / "earlier")
+    path = write_rules(site, 2, [PUSHED_SERVER])
+    change_rules(site.start(), "push", path, "--confirm")
+    push_time = int(time.time())
+    recover_from_earlier_disks(nodes, earlier_data, TRACKERS[0])
+    wait_until(lambda: int(time.time()) > push_time + 1)  # Records have whole seconds.
+    site.run("rules", "push", path, "--confirm")
+    nodes.start_nodes(TRACKERS[:1])
+    site.wait_until_ready()
+    change_rules(site, "push", write_rules(site, 3, [PUSHED_SERVER, NEW_SERVER]), "--confirm")
+
+    replies = [site.send_admin_request(name, "GET", "/v1/rules?version=2") for name in TRACKERS + FILTERS]
+    assert [(status, PUSHED_SERVER in body) for status, body in replies] == [(200, True)] * len(replies)
+    assert site.run_json("rules", "rollback", "--confirm")["restored_version"] == 2
+    assert get_server_addresses(site) == [PUSHED_SERVER]
+
+
 @pytest.mark.parametrize(("abandoned_count", "later_count"), [(1, 1), (3, 1), (1, 3)])
 def test_no_node_serves_an_abandoned_set_under_a_number_that_is_used_again(
     site: LocalCluster, nodes: NodeProcesses, tmp_path: Path, abandoned_count: int, later_count: int
@@ -267,12 +301,7 @@ def test_no_node_serves_an_abandoned_set_under_a_number_that_is_used_again(
     site.start()
     for host in range(10, 10 + abandoned_count):
         change_rules(site, "add-server", f"198.51.100.{host}", "udp/1")
-    site.stop()
-    for name in TRACKERS + FILTERS[:1]:
-        shutil.rmtree(site.directory / "data" / name)
-        (tmp_path / "earlier" / name).rename(site.directory / "data" / name)
-    nodes.start_nodes(TRACKERS + FILTERS[:1])
-    nodes.force_recovery()
+    recover_from_earlier_disks(nodes, tmp_path / "earlier", FILTERS[1])
     servers = [f"198.51.100.{host}" for host in range(20, 20 + later_count)]
     for server in servers:
         site.run("rules", "add-server", server, "udp/1")
