@@ -110,6 +110,7 @@ TEST(LargeClusterTest, FilterSearchesForADonorAFewNodesAtATime) {
   const TestNode& filter = cluster.start_node(3);
   cluster.run_for(1s);
   EXPECT_LE(filter.sent_poll_count, 518);
+  EXPECT_LT(filter.get_status().counters.live_bytes_sent, 165'000);
   EXPECT_TRUE(cluster.run_until([&] { return filter.get_status().counts.total == 10; }));
 }
 

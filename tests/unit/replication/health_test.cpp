@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -231,7 +232,15 @@ TEST_F(HealthTest, DisplacedFilterReturnsWhenTheOtherFilterLosesOneOfTwoRouters)
   EXPECT_TRUE(cluster.run_until([&] { return !filter.lease.is_serving; }, 200ms));
 }
 
-/// Limit 2: this filter gets the same messages as when the other one dies.
+/// A known issue of the README.
+TEST_F(DisplacedFilterTest, StaysOutWhileTheRouterUsesACutOffFilter) {
+  cut_off_node(kOtherFilter);
+  const bool has_returned = cluster.run_until([&] { return filter.lease.is_serving; }, 1s);
+  EXPECT_TRUE(cluster.get_node(kOtherFilter).lease.is_serving);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_returned), "has_returned");
+}
+
+/// Bounds that issue: this filter gets the same messages as when the other one dies.
 TEST_F(DisplacedFilterTest, ReturnsBesideACutOffFilterAndWithdrawsOnceItHearsIt) {
   cut_off_node(kOtherFilter);
   expect_return_within(kPeerTimeout + 2 * kPollInterval);

@@ -1,5 +1,6 @@
 // Every voter has restarted, so only filters hold the newest sessions or rules.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/replication/test_cluster.h"
@@ -133,10 +134,12 @@ Duration measure_drop_duration(size_t filter_count) {
   return cluster.now - resume_time;
 }
 
-/// Limit 2 lasts until the holder is connected again.
-TEST(ResumedHolder, FilterOfALargeSiteCatchesUpOrWithdrawsOnceItsLinkReturns) {
+// A known issue of the README.
+TEST(ResumedHolder, FilterOfALargeSiteCatchesUpOrWithdrawsWithin250Milliseconds) {
   EXPECT_LE(measure_drop_duration(3), 250ms);
-  EXPECT_LE(measure_drop_duration(16), 18 * kLinkSetupDuration + 100ms);
+  const Duration drop_duration = measure_drop_duration(16);
+  EXPECT_LE(drop_duration, 18 * kLinkSetupDuration + 100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(drop_duration, 250ms), "drop_duration");
 }
 
 }  // namespace
