@@ -38,12 +38,13 @@ class Succession {
 
   /// Returns the server that has the name of `server` at its address or at a new one, or else that renames it, or null.
   const Server* find_next_state(const Server& server) const {
+    const bool is_removed = plan_.removed_keys.contains({server.address, server.name});
+    if (is_removed && server.name.empty()) return nullptr;
     const Server* successor =
         find_successor(server, list_previous_servers(server.address), list_servers(server.address));
     if (successor != nullptr && successor->name == server.name) return successor;
     if (const Server* transferred = find_transfer(server)) return transferred;
-    const bool is_renamed = successor != nullptr && find_transfer(*successor) == nullptr &&
-                            !plan_.removed_keys.contains({server.address, server.name});
+    const bool is_renamed = successor != nullptr && find_transfer(*successor) == nullptr && !is_removed;
     return is_renamed ? successor : nullptr;
   }
 
@@ -147,6 +148,9 @@ void plan_mode_moves(std::span<const ServerMode* const> modes, const Succession&
     moves.modes.ended.push_back(*mode);
     ended.add_item(*mode);
   }
+  ItemCounter moved;
+  for (const ServerMode& mode : moves.modes.added) moved.add_item(mode);
+  moved.append_note("Modes that move with their server, to", moves.notes);
   ended.append_note("Modes that end with their server", moves.notes);
   inherited.append_note(
       "give servers a mode that their address had before them (`seawall rules mode ADDRESS default` ends it)",

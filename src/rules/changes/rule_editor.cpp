@@ -164,21 +164,43 @@ void record_moves(const OverrideMoves& moves, ChangeLog& log) {
   record_item_moves(moves.modes, log);
 }
 
-/// Returns the moves of the overrides that a push keeps. A mode that only files have set, or that this push sets, is
-/// declared for its address.
-OverrideMoves plan_push_moves(const Spec& current, const Spec& merged) {
+ServerEditPlan compare_servers(const Spec& previous, const Spec& merged) {
   ServerEditPlan plan;
-  for (const auto& [spec, other] : {std::pair{&current, &merged}, {&merged, &current}}) {
+  for (const auto& [spec, other] : {std::pair{&previous, &merged}, {&merged, &previous}}) {
     for (const Server& server : list_missing_servers(spec->servers, *other)) {
       const std::span<const Server> servers = find_servers(merged, server.address);
       plan.servers_by_address.try_emplace(server.address, servers.begin(), servers.end());
     }
   }
+  return plan;
+}
+
+/// Returns the moves of the overrides that a rollback to `restored` adds, where it does not restore their servers.
+OverrideMoves plan_restored_moves(const Spec& current, const Spec& restored, const Spec& merged) {
+  ServerEditPlan plan = compare_servers(restored, merged);
+  for (const auto& [address, servers] : plan.servers_by_address) {
+    for (const Server& server : find_servers(restored, address)) {
+      if (std::ranges::count(servers, server.name, &Server::name) == 0) plan.removed_keys.emplace(address, server.name);
+    }
+  }
+  const auto select_added = [](auto items, const auto& current_items) {
+    std::erase_if(items, [&](const auto& item) {
+      return !item.origin.is_edit || std::ranges::find(current_items, item) != current_items.end();
+    });
+    return items;
+  };
+  return plan_override_moves(restored, plan, select_added(merged.rules, current.rules),
+                             select_added(merged.modes, current.modes));
+}
+
+/// Returns the moves of the overrides that a push keeps. A mode that only files have set, or that this push sets, is
+/// declared for its address.
+OverrideMoves plan_push_moves(const Spec& current, const Spec& merged) {
   std::vector<ServerMode> modes;
   std::ranges::copy_if(merged.modes, std::back_inserter(modes), [&](const ServerMode& mode) {
     return mode.origin.is_edit && std::ranges::binary_search(current.modes, mode.address, {}, &ServerMode::address);
   });
-  return plan_override_moves(current, plan, merged.rules, modes);
+  return plan_override_moves(current, compare_servers(current, merged), merged.rules, modes);
 }
 
 void append_texts(const std::vector<std::string>& texts, std::vector<std::string>& destination) {
@@ -352,8 +374,13 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
   }
   std::erase_if(file.rules, [&](const Rule& rule) { return has_expired(rule, attempt.record.time); });
   const std::vector<Server> unlisted_servers = list_missing_servers(file.servers, spec_);
-  const Spec file_overrides{.rules = file.rules, .modes = file.modes};
+  const Spec file_items{
+      .servers = push.is_rollback ? file.servers : std::vector<Server>(), .rules = file.rules, .modes = file.modes};
   Spec merged = merge_push(spec_, log_, std::move(file), push, attempt.result.notes);
+  OverrideMoves restored_moves;
+  if (push.is_rollback) restored_moves = plan_restored_moves(spec_, file_items, merged);
+  restored_moves.apply_to(merged);
+  append_texts(restored_moves.notes, attempt.result.notes);
   OverrideMoves moves = plan_push_moves(spec_, merged);
   moves.apply_to(merged);
   append_texts(moves.notes, attempt.result.notes);
@@ -377,6 +404,7 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
     compile_other_rules(merged);  // Only for its errors.
   }
   attempt.result.hazards = find_hazards(spec_, merged);
+  append_texts(restored_moves.hazards, attempt.result.hazards);
   append_texts(moves.hazards, attempt.result.hazards);
   if (may_undo_unrecorded_edits(log_, push)) {
     add_unrecorded_edit_hazard("overwrite", list_missing_servers(spec_.servers, merged), attempt.result.hazards);
@@ -404,10 +432,9 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
   }
   // An ended override is recorded only to keep a repetition of the file from adding it, so a rollback restores the
   // others.
-  std::erase_if(moves.blocks.ended,
-                [&](const Rule& rule) { return std::ranges::count(file_overrides.rules, rule) == 0; });
+  std::erase_if(moves.blocks.ended, [&](const Rule& rule) { return std::ranges::count(file_items.rules, rule) == 0; });
   std::erase_if(moves.modes.ended,
-                [&](const ServerMode& mode) { return std::ranges::count(file_overrides.modes, mode) == 0; });
+                [&](const ServerMode& mode) { return std::ranges::count(file_items.modes, mode) == 0; });
   record_moves(moves, log_);
   update_unknown_origins(push, restored_log, log_);
   ChangeRecord& record = attempt.record;

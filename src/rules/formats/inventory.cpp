@@ -234,6 +234,11 @@ class RowMerger {
     for (const auto& [name, limits] : spec.limits) limits_names_.add_name(name);
     for (const auto& [name, profile] : spec.profiles) profile_names_.add_name(name);
     for (const Profile& profile : get_shipped_profiles()) profile_names_.add_name(profile.name);
+    for (const Server& server : spec.servers) {
+      if (server.name.empty()) continue;
+      const auto [entry, is_new] = servers_by_key_.try_emplace(get_transfer_key(server), &server);
+      if (!is_new) entry->second = nullptr;
+    }
   }
 
   /// Throws an Error for a bad row, which then has no effect on later rows.
@@ -278,6 +283,15 @@ class RowMerger {
     absl::flat_hash_set<size_t> indexes_with_limits;  ///< Of the servers whose limits a row has named.
   };
 
+  /// Returns the server that `server` transfers, or else those at its address.
+  std::span<const Server> find_listed_servers(const Server& server) const {
+    const std::span<const Server> listed = find_servers(spec_, server.address);
+    const auto source = servers_by_key_.find(get_transfer_key(server));
+    const bool is_transfer = source != servers_by_key_.end() && source->second != nullptr &&
+                             std::ranges::count(listed, server.name, &Server::name) == 0;
+    return is_transfer ? std::span(source->second, 1) : listed;
+  }
+
   Server read_server(const CsvRow& row) const {
     layout_.refuse_extra_cells(row);
     const auto [address, address_ports] = parse_address_cell(layout_.get_cell(row, Column::kAddress));
@@ -287,7 +301,7 @@ class RowMerger {
     const std::string_view limits = layout_.get_cell(row, Column::kLimits);
     Policy policy;
     if (!limits.empty()) policy.limits_name = limits_names_.resolve_name(limits);
-    policy.services = read_services(layout_, row, address_ports, find_servers(spec_, address));
+    policy.services = read_services(layout_, row, address_ports, find_listed_servers(server));
     for (Service& service : policy.services) service.profile_name = profile_names_.resolve_name(service.profile_name);
     server.policy = normalize_policy(std::move(policy));
     validator_.validate_policy(server.policy);
@@ -314,6 +328,7 @@ class RowMerger {
   ItemValidator validator_;
   NameResolver limits_names_;
   NameResolver profile_names_;
+  absl::flat_hash_map<TransferKey, const Server*> servers_by_key_;  ///< Null for a name that is not unique.
   absl::flat_hash_map<Address, size_t> group_indexes_;
   std::vector<AddressGroup> groups_;
 };

@@ -57,6 +57,12 @@ TEST(Inventory, APortWithoutAProtocolColumnIsForTcpAndUdp) {
             make_spec(R"({address = "192.0.2.1", name = "b", services = ["tcp/25565", "udp/25565"]})").servers);
 }
 
+TEST(Inventory, TransferredServerKeepsTheProfileAndTimeoutOfItsPorts) {
+  const Spec spec = make_spec(R"({address = "192.0.2.1", name = "a", services = ["udp/27015:source@long"]})");
+  EXPECT_EQ(parse_inventory("ip,name,protocol,port\n192.0.2.2,a,udp,27015\n", "a.csv", spec).servers.at(0).policy,
+            spec.servers[0].policy);
+}
+
 TEST(Inventory, ReadsWhatHostingPanelsExport) {
   const Spec expected = make_spec(R"(
     {address = "192.0.2.1", name = "a", services = ["udp/27015:source"], limits = "large"},

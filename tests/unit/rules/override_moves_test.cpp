@@ -56,6 +56,26 @@ TEST_F(OverrideMovesTest, EndWhenOneRequestRemovesTheServerAndAddsAnother) {
   EXPECT_THAT(get_spec().modes, IsEmpty());
 }
 
+TEST_F(OverrideMovesTest, EndWhenOneRequestReplacesAServerWithoutAName) {
+  put_server(make_server(1, "udp/1"));
+  set_overrides("192.0.2.1");
+  EXPECT_EQ(apply_operation(ServerEdit{{make_server(1, "udp/2")}, {"192.0.2.1"}}).status, kApplied);
+  EXPECT_THAT(get_spec().rules, IsEmpty());
+  EXPECT_THAT(get_spec().modes, IsEmpty());
+}
+
+TEST_F(OverrideMovesTest, RollbackGivesNoneToTheNextServerAtTheAddress) {
+  push_spec(make_file(2, {make_server(1, "udp/1", "a")}));
+  set_overrides("a");
+  const Push rollback = make_rollback();
+  push_spec(make_file(10, {}));
+  put_server(make_server(1, "udp/1", "next"));
+  ASSERT_EQ(apply_operation(rollback).status, kApplied);
+  EXPECT_THAT(get_spec().servers, ElementsAre(make_server(1, "udp/1", "next")));
+  EXPECT_THAT(get_spec().rules, IsEmpty());
+  EXPECT_THAT(get_spec().modes, IsEmpty());
+}
+
 TEST_F(OverrideMovesTest, ThoseOfASharedAddressEndWithItsLastServer) {
   put_server(make_server(1, "udp/1", "a"));
   put_server(make_server(1, "udp/2", "b"));
