@@ -52,7 +52,9 @@ void send_rules(AdminApi& api, const HttpRequest& request, HttpResponse& respons
     response.send(200, "application/octet-stream", to_string_view(*rule_set.content));
   } else {
     request.memory->reserve_bytes(estimate_rule_set_bytes(api));
-    response.send(200, "application/toml", rules::format_rules(open_rule_editor(rule_set).get_spec()));
+    const std::string text = rules::format_rules(open_rule_editor(rule_set).get_spec());
+    request.memory->release();  // A client that stops reading must delay no other request.
+    response.send(200, "application/toml", text);
   }
 }
 

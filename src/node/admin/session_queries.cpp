@@ -102,7 +102,9 @@ void ProgressReply::send_result(MemoryReservation& memory, size_t byte_count, co
   } catch (const Error& error) {
     result = {{"error", error.what()}};
   }
-  response_.write(result.dump(-1, ' ', false, json::error_handler_t::replace) + "\n");
+  const std::string line = std::exchange(result, {}).dump(-1, ' ', false, json::error_handler_t::replace) + "\n";
+  memory.release();  // A client that stops reading must delay no other request.
+  response_.write(line);
 }
 
 }  // namespace seawall
