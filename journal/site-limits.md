@@ -30,6 +30,8 @@ With a delay of 20 ms the figures are 1.93 and 3.46. That is inherent: until a r
   the borrowing bucket still lost 4,463 packets when all filters sampled in step. Such services are now counted exactly.
 - **A site of one filter borrowed nothing,** so a stream would have met the full debt of its equal share when the last peer was removed.
 - **A filter that restarted during a flood borrowed a new burst,** and exceeded a fragment limit of 100 by 3. Reports now carry the sender's debt.
+- **An unconditional equal share** passed 6,256 packets per second against a bound of 6,050, apparently because most guaranteed sessions were at one filter.
+  Usage beyond the maximum debt is now charged to the equal shares.
 - **Only lending the shares of silent filters** lost 12,000 packets with real processes when three of four crashed; with the trackers' list, none.
 
 ## A crash or a partition

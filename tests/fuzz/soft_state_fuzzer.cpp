@@ -17,7 +17,7 @@ void apply_hints(const soft_state::HintList& list) {
   }
 }
 
-/// No report may take away this filter's equal share.
+/// No report may take away this filter's equal share for over half a second.
 void apply_usage(const soft_state::LimitUsageReport& report) {
   static filter::TestFilter test;
   test.context.now += std::chrono::seconds(1);
@@ -25,6 +25,7 @@ void apply_usage(const soft_state::LimitUsageReport& report) {
   for (const NodeId source : {1, 2}) {
     exchange.handle_report(source, report, {.now = test.context.now, .rules = test.context.rules});
   }
+  test.context.now += std::chrono::milliseconds(500);
   const uint32_t server_index = test.context.rules->find_server(filter::kServer).index;
   for (int count = 0; count < 50; ++count) {
     test.context.now += std::chrono::milliseconds(4);

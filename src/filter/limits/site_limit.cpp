@@ -17,6 +17,9 @@ constexpr BucketTime kNoBorrowingDebt = kBucketSecond * 3 / 8;
 /// The debt jumps here when borrowing ends, so that it does not resume while a flood uses all equal shares.
 constexpr BucketTime kSiteDebtMax = kBucketSecond * 7 / 8;
 
+/// The sustained excess over the limit falls to about one part in this many.
+constexpr BucketTime kOverflowCostFactor = 8;
+
 constexpr BucketTime kReportedDebtUnit = kBucketSecond / 256;
 /// Filters disagree by up to this much only because of reports in flight.
 constexpr BucketTime kReportedDebtMargin = kBucketSecond / 8;
@@ -54,6 +57,12 @@ void SiteLimitTable::add_site_usage(Account& account, uint16_t amount, bool is_l
   const BucketTime cost = convert_seconds(seconds / usable_fraction);
   const bool ends_borrowing = debt < kNoBorrowingDebt && debt + cost >= kNoBorrowingDebt;
   account.site_bucket.take(now, ends_borrowing ? kSiteDebtMax - debt : std::min(cost, kSiteDebtMax - debt));
+  // Guaranteed rates can exceed one filter's equal share. The other filters then yield part of theirs.
+  const BucketTime overflow = debt + cost - kSiteDebtMax;
+  if (overflow > 0) {
+    account.equal_share_bucket.try_take(now, std::min(overflow * kOverflowCostFactor, SiteLimit::kBurstDebt),
+                                        SiteLimit::kDebtMax);
+  }
 }
 
 std::vector<LimitUsage> SiteLimitTable::take_usage(BucketTime now) {

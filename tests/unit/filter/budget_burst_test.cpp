@@ -78,6 +78,9 @@ TEST(BudgetBursts, EachFloodedServiceAddsOnlyItsFirstAttemptsToTheServersTotal) 
       const double share_sum = std::max(1.0, service_count / 16.0);
       EXPECT_LE(admitted_count, share_sum * flow_rate * (0.2 + 1) + service_count * (64 + 8))
           << flow_rate << " " << service_count;
+      if (flow_rate != 200 || service_count != 16) continue;
+      // A known issue of the README: the bound of one budget does not hold for the total.
+      EXPECT_NONFATAL_FAILURE(EXPECT_LE(admitted_count, flow_rate * (0.2 + 1) + 8), "admitted_count");
     }
   }
 }

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 #include <numeric>
 
@@ -25,6 +27,7 @@ class TestSite {
     Bytes datagram;
     double due_packet_count = 0;
     size_t partition = 0;
+    bool is_guaranteed = false;  ///< Its traffic passes at any debt.
     Instant poll_time;
   };
 
@@ -135,7 +138,7 @@ class TestSite {
     const SiteLimit limit(node.test.state.site_limits, {kServer}, node.test.context.rules->find_server(kServer).index,
                           {static_cast<uint32_t>(packets_per_second_max), UINT32_MAX}, to_bucket_time(now_),
                           node.test.context.filters_in_use);
-    if (limit.get_debt() > SiteLimit::kBurstDebt) return false;
+    if (!node.is_guaranteed && limit.get_debt() > SiteLimit::kBurstDebt) return false;
     limit.add_usage(1, 0);
     return true;
   }
@@ -320,6 +323,33 @@ TEST(SiteLimit, FilterThatMissedTheStartOfAFloodBorrowsNothing) {
   site.nodes[3].partition = 0;
   site.offer_traffic({5, 5, 5}, 130ms);
   EXPECT_LT(site.offer_traffic({5, 5, 5, 5}, 1s)[3], 0.25 * (1 + 0.3));
+}
+
+// A known issue of the README: silent filters lend their shares, because they may have crashed.
+TEST(SiteLimit, ModerateFloodStaysWithinTheLimitInAPartition) {
+  TestSite site(16);
+  for (size_t id = 0; id < 16; ++id) site.nodes[id].partition = id % 2;
+  const Rates rates(16, 1.9 / 16);
+  site.offer_traffic(rates, 5s);
+  const double passed_rate = sum_rates(site.offer_traffic(rates, 1s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(passed_rate, 1.01), "passed_rate");
+}
+
+// A known issue of the README.
+TEST(SiteLimit, FloodAt64FiltersWithDelayedReportsStaysBelowTwiceTheLimit) {
+  TestSite site(64);
+  site.report_delay = 20ms;
+  site.offer_traffic({}, 1s);
+  site.offer_traffic(Rates(64, 5), 1s);
+  const double peak_rate = site.compute_peak_rate();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(peak_rate, 2), "peak_rate");
+}
+
+TEST(SiteLimit, OtherFiltersYieldToGuaranteedRatesAboveAnEqualShare) {
+  TestSite site(2);
+  site.nodes[0].is_guaranteed = true;
+  site.offer_traffic({0.75, 3}, 2s);
+  EXPECT_NEAR(sum_rates(site.offer_traffic({0.75, 3}, 5s)), 1, 0.06);
 }
 
 TEST(SiteLimit, EachPulseStaysBelowTwiceTheLimit) {
