@@ -28,7 +28,7 @@ if its wording also covers an avoidable case.
 
 ## Rejected limits
 
-These remain known issues.
+These remain known issues. Their exceptions were taken out of the promises again, and each has an expected failure.
 
 | Row | Design that avoids it |
 |---|---|
@@ -56,20 +56,17 @@ show a false hint, and no test with real processes bounds their number.
 Most changes are as strict, or follow an intended change. The lab's checker and `tests/independent` excuse less than before.
 The lab's count of the site's new flows omits closed ports, correctly: those packets use the budget for replies.
 
-These checks are weaker:
+Five weakenings were repaired after the check: the simulator's excuses for slow or full disks and for backoffs, a deleted bound on the bytes
+of a donor search, and deleted tests of IPv6 destination options and of a push that two primaries made. These checks remain weaker:
 
 | Check | Change |
 |---|---|
-| Simulator, operator | It also forces a recovery or restores after two voters' disks were merely slow or full |
-| Simulator, convergence | With the extended faults, one moment with only backoffs gives every node 36 s |
 | Simulator, revivals | A resubmission counts from the first expiry at any node, not from 120 ms before this one |
-| `FilterSearchesForADonorAFewNodesAtATime` | It bounds polls instead of bytes |
 | `BusyFiltersDivideTheLimitWithMaxMinFairness` | Large demands are checked to 0.01 instead of 0.001 |
 | `ReportsPerFilterDoNotGrowWithTheFilterCount` | 1,000 reports per second instead of 200 |
-| `soft_state_fuzzer` | It no longer asserts that a report gives a filter at most the limit |
+| `soft_state_fuzzer` | It no longer asserts that a report gives a filter at most the limit, and a report may take the equal share away for 0.5 s |
+| Simulator, convergence | With the extended faults, the timeout starts again after a backoff of up to 36 s, as the new backoff requires |
 | Interleaved fragments of one session | 1,000 datagrams instead of 4,000, because the buffer is bounded per source |
 | Fragments in `tests/independent` | No stray fragments from a session's address, so only unit tests check that budget beside a silent filter |
-| `OfAnAllowedIpv6PacketMayStartWithDestinationOptions` | Deleted without a successor |
-| `test_every_node_serves_a_version_that_two_primaries_made_at_different_times` | Deleted with its set-up; the race that it stood for has no test |
 
 Not read: most tests that are new in 0.2.0, the new scenarios, the fixtures, and the product's source apart from hints.
