@@ -69,6 +69,20 @@ TEST(Campaign, InsertsWaitForASecondRouterThatUsesOnlyACutOffFilter) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(findings.contains(Finding::kKnownIssueHiddenRouter)), "HiddenRouter");
 }
 
+/// Marks `seed` as expected to fail: a known issue of the README.
+void expect_known_violation(uint64_t seed) {
+  const Findings findings = Simulation(extend_scenario(generate_scenario(seed), true)).run_scenario().findings;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_violation(findings)), "has_violation");
+}
+
+TEST(Campaign, OutdatedVolumeThatReturnsFirstLosesNoSessionAcrossRestarts) {
+  for (const uint64_t seed : {11'855, 11'893, 13'154}) expect_known_violation(seed);
+}
+
+TEST(Campaign, LongPauseOfThePrimaryRevivesNoSession) { expect_known_violation(16'098); }
+
+TEST(Campaign, SuccessivePrimariesDoNotBothGrantTheirOwnStop) { expect_known_violation(9753); }
+
 // Only the router whose session is up notices the pause.
 TEST(Campaign, FilterWhoseClockStoppedCatchesUpBeforeAnotherRouterUsesIt) {
   expect_no_violation(extend_scenario(generate_scenario(2445), true), "pause-with-clock {5}");
