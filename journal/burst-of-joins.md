@@ -35,7 +35,8 @@ starting fair growth at 95%, which only moves the problem and weakens the defenc
 
 `novagrid` then had no violation, but a tracker took 2,054 MiB of the permitted 2,048. A rule push left about 60 MiB of free blocks in
 each of two arenas of the primary. `malloc_trim` would lock the replication thread's arena from a thread of low priority, so each
-of the two threads now discards only its own. Trackers with several workers also halve each worker's log of summaries. A denser
+of the two threads now discards only its own. Doing that after every push made small pushes up to ten times slower on busy cores,
+so it applies only from 128 KiB of encoded rules. Trackers with several workers also halve each worker's log of summaries. A denser
 address index would have saved 61 MiB, but its inserts slow down just when the table is full.
 
 ## Every full-size run

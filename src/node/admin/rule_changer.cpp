@@ -4,7 +4,6 @@
 
 #include "io/clock.h"
 #include "io/http/memory_budget.h"
-#include "io/thread/thread_heap.h"
 #include "node/admin/rule_history.h"
 #include "node/admin/rules_endpoints.h"
 #include "node/replica/rule_batch_editor.h"
@@ -62,7 +61,8 @@ ChangeResult RuleChanger::submit_request(ChangeRequest request, bool may_be_repe
     }
     request.known_version = load_rule_version(api_).id.version;
     // The primary may be this node, whose editor then needs as much memory as the check did.
-    if (std::holds_alternative<rules::Push>(request.operation)) release_thread_free_memory();
+    if (std::holds_alternative<rules::Push>(request.operation))
+      release_push_memory(load_rule_version(api_).content->size());
     memory.release();
     ChangeResult result = send_to_primary(request, response);
     if (result.status == ChangeStatus::kCheckOutdated && read_clock() < deadline - kRecheckTimeMin) continue;

@@ -40,6 +40,11 @@ std::vector<RequestResult> apply_edits(const RuleEditBatch& batch, int64_t now, 
 
 }  // namespace
 
+void release_push_memory(size_t encoded_size) {
+  constexpr size_t kEncodedSizeMin = size_t{128} << 10;
+  if (encoded_size >= kEncodedSizeMin) release_thread_free_memory();
+}
+
 rules::RuleEditor open_rule_editor(const replication::RuleSet& rule_set) {
   rules::RuleEditor editor(rules::decode(*rule_set.content), rule_set.get_change_log());
   if (rule_set.is_initial() && !rule_set.change_log) editor.record_initial_file();
@@ -68,8 +73,7 @@ replication::RuleEditOutcome RuleBatchEditor::apply_batch(const RuleEditBatch& b
     replication::RuleEditOutcome outcome{.batch_id = batch.id, .results = apply_edits(batch, now, editor)};
     if (editor.get_spec().version == base.id.version) return outcome;
     edited_rules_ = encode_edited_rules(editor);
-    // A push leaves several copies of the rule set in free blocks.
-    if (editor.get_log().policy_version > base.id.version) release_thread_free_memory();
+    if (editor.get_log().policy_version > base.id.version) release_push_memory(edited_rules_.content->size());
     // A version without a record is the base under a new number.
     if (const auto& records = editor.get_log().records;
         records.empty() || records.back().version != edited_rules_.id.version) {

@@ -12,6 +12,10 @@ rules::RuleEditor open_rule_editor(const replication::RuleSet& rule_set);
 /// Returns the editor's set as it travels, with the author and time of its last change.
 replication::RuleSet encode_edited_rules(const rules::RuleEditor& editor);
 
+/// Returns the free memory that a push of `encoded_size` bytes has left in the calling thread's arena. That takes many
+/// system calls, so it does nothing for a small set.
+void release_push_memory(size_t encoded_size);
+
 /// Implements replication::Environment::edit_rules. It keeps its last result decoded, because that is nearly always
 /// the base of the next batch.
 class RuleBatchEditor {
