@@ -40,6 +40,7 @@ FlowEvidence* FlowCache::find_answered_flow(const SessionKey& key) {
     const uint64_t flow_hash = hash_session_key(hash, key);
     assignments[index].buckets = &buckets_[reduce_to_range(flow_hash, buckets_.size())];
     assignments[index].identity.fingerprint = make_fingerprint(flow_hash);
+    assignments[index].flow_tag = static_cast<uint32_t>(flow_hash >> 32U);
     assignments[index].server_index = DecayingCounters::get_index(key.server);
     unconfirmed_flow_counts_[summaries[index].is_outbound ? 1 : 0].prefetch_count(assignments[index].server_index);
   }

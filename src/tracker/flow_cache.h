@@ -40,7 +40,8 @@ class FlowCache {
         const Assignment& assignment = assignments_[index];
         FlowEvidence& evidence = *assignment.evidence;
         uint32_t silence = 0;
-        if (assignment.previous_evidence == nullptr) {
+        if (assignment.previous_evidence == nullptr ||
+            assignment.previous_evidence->has_other_flow_tag(assignment.flow_tag)) {
           evidence = {};
         } else {
           evidence = *assignment.previous_evidence;
@@ -50,6 +51,7 @@ class FlowCache {
         const bool was_confirmed = evidence.is_confirmed();
         visitor(batch[index], evidence, silence);
         if (!evidence.is_confirmed()) continue;
+        evidence.set_flow_tag(assignment.flow_tag);
         if (!was_confirmed) {
           for (DecayingCounters& counts : unconfirmed_flow_counts_) counts.remove_event(assignment.server_index);
         }
@@ -74,6 +76,7 @@ class FlowCache {
   struct Assignment {
     BucketPair* buckets;
     FlowIdentity identity;
+    uint32_t flow_tag;  ///< The bits of the flow's hash above the fingerprint.
     DecayingCounters::Index server_index;
     FlowEvidence* evidence;
     uint32_t* stored_fingerprint;

@@ -23,8 +23,6 @@ constexpr uint32_t kResubmissionAge = FlowTime::to_units(750ms) >> kTimerShift;
 /// A session takes a few milliseconds. A filter favours a new flow's first 15 packets, which last a player about 200
 /// ms.
 constexpr uint32_t kEarlyReportAge = FlowTime::to_units(100ms) >> kTimerShift;
-constexpr uint32_t kEarlyReportFlag = 1U << 27U;
-constexpr uint32_t kFinalReportFlag = 1U << 28U;
 
 /// Counts the multiples of 2^shift that passed, so that many short intervals lose nothing to rounding.
 uint32_t count_elapsed_units(FlowTime previous, FlowTime now, unsigned shift) {
@@ -36,6 +34,7 @@ bool is_after(uint32_t sequence_number, uint32_t other) { return static_cast<int
 /// Returns whether `port` is that of a service such as DNS or NTP. A NAT assigns ports from 1024 up.
 bool is_look_up_port(uint16_t port) { return port < 1024 && rules::is_reflector_port(port); }
 
+uint64_t make_token_slot(uint64_t token, bool is_outbound) { return token << 2U | 2U | (is_outbound ? 1U : 0U); }
 bool is_server_token(uint64_t slot) { return (slot & 1U) != 0; }
 
 }  // namespace
@@ -57,8 +56,8 @@ void FlowEvidence::discard_evidence() {
 
 // The server's packets can cause a report too, because a flood may already keep the client's from passing.
 uint32_t FlowEvidence::count_active_packet(bool is_outbound) {
-  payload_hash_ += is_outbound ? 0 : 1;
-  const uint32_t packet_count = payload_hash_ % kEarlyReportFlag;
+  payload_hash_ += is_outbound || (payload_hash_ & kPacketCountMask) == kPacketCountMask ? 0 : 1;
+  const uint32_t packet_count = payload_hash_ & kPacketCountMask;
   const uint32_t flag = is_waiting_ ? kEarlyReportFlag : kFinalReportFlag;
   const uint32_t packet_count_min = is_waiting_ || is_outbound ? 2 : 1;
   if ((payload_hash_ & flag) != 0 || packet_count < packet_count_min) return 0;
@@ -75,6 +74,7 @@ void FlowEvidence::add_summary(const FlowSummary& summary, bool is_late) {
     return;
   }
   if (earlier_proof_ == Proof::kNone) {
+    has_distinct_payloads_ = has_distinct_payloads_ || (!summary.is_outbound && has_distinct_token(summary));
     if (summary.has_token && summary.token != kUnusableToken) add_udp_token(summary.token, summary.is_outbound);
     if (summary.has_token && summary.is_outbound && !is_confirmed_) two_way_age_ = 0;
     has_handshake_ = has_handshake_ || summary.is_handshake;
@@ -131,8 +131,17 @@ void FlowEvidence::add_tcp_segment(const FlowSummary& summary) {
   has_distinct_payloads_ = has_distinct_payloads_ || (!summary.is_handshake && !summary.is_bare_acknowledgement);
 }
 
+// A truncated copy without a token may stem from a packet with one.
+bool FlowEvidence::has_distinct_token(const FlowSummary& summary) const {
+  if (!summary.has_token) return try_count_ != 0 && ShortPayloadHash::from_hash(summary.payload_hash).is_whole();
+  if (try_count_ == 0) return has_remote_packet_ && ShortPayloadHash{payload_hash_}.is_whole();
+  return std::ranges::any_of(udp_tokens_, [&](uint64_t slot) {
+    return slot != 0 && !is_server_token(slot) && slot != make_token_slot(summary.token, false);
+  });
+}
+
 void FlowEvidence::add_udp_token(uint64_t token, bool is_outbound) {
-  const uint64_t tagged = token << 2U | 2U | (is_outbound ? 1U : 0U);
+  const uint64_t tagged = make_token_slot(token, is_outbound);
   if (std::ranges::count(udp_tokens_, tagged) != 0) return;
   if (try_count_ == kTryCountMax) {  // Guessing starts again only against a new token.
     if (!is_outbound) return;
@@ -156,9 +165,10 @@ void FlowEvidence::add_udp_packet(const FlowSummary& summary, bool is_late) {
     has_server_packet_ = true;
     return;
   }
-  const uint32_t payload_hash = summary.payload_hash & kPayloadHashMask;
+  static_assert(ShortPayloadHash::kBitCount == kPayloadHashBitCount);
+  const auto payload_hash = ShortPayloadHash::from_hash(summary.payload_hash);
   if (has_remote_packet_) {
-    const bool is_distinct = are_payloads_distinct(payload_hash, payload_hash_);
+    const bool is_distinct = payload_hash.is_distinct_from({payload_hash_});
     if (!is_distinct && (timer_ < kTimerSecond || is_late)) return;
     has_distinct_payloads_ = has_distinct_payloads_ || is_distinct;
     if (!is_look_up_port(summary.key.remote_port) || has_ignored_remote_packet_) {
@@ -168,7 +178,7 @@ void FlowEvidence::add_udp_packet(const FlowSummary& summary, bool is_late) {
     has_ignored_remote_packet_ = true;
   }
   has_remote_packet_ = true;
-  payload_hash_ = payload_hash;
+  payload_hash_ = payload_hash.value;
   timer_ = 0;
 }
 

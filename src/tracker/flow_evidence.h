@@ -56,7 +56,7 @@ class FlowEvidence {
   /// Call it before add_summary. Returns the flow's inbound packets per second if `summary` makes it due for an
   /// ActiveFlowReport, and otherwise 0. That is 100 ms after its first confirmation, and 750 ms after each.
   uint32_t check_active_flow(const FlowSummary& summary) {
-    return !is_confirmed_ || has_remote_packet_ || summary.is_upgrade ? 0 : count_active_packet(summary.is_outbound);
+    return !is_consumed() || summary.is_upgrade ? 0 : count_active_packet(summary.is_outbound);
   }
 
   Initiator get_initiator() const { return initiator_; }
@@ -87,9 +87,23 @@ class FlowEvidence {
   /// Consumes the evidence for `proof`.
   void record_confirmation(Proof proof);
 
+  /// Consumed evidence ignores packets, which would lose the handshake of a new flow with the same fingerprint. It
+  /// therefore stores 15 further bits of its flow's hash. Call set_flow_tag after each summary of a confirmed flow.
+  void set_flow_tag(uint32_t tag) {
+    if (is_consumed()) payload_hash_ = (payload_hash_ & ~kFlowTagMask) | (tag << kFlowTagShift & kFlowTagMask);
+  }
+  bool has_other_flow_tag(uint32_t tag) const {
+    return is_consumed() && ((payload_hash_ ^ tag << kFlowTagShift) & kFlowTagMask) != 0;
+  }
+
  private:
   static constexpr unsigned kPayloadHashBitCount = 29;
-  static constexpr uint32_t kPayloadHashMask = (1U << kPayloadHashBitCount) - 1;
+  /// The fields of payload_hash_ in consumed evidence.
+  static constexpr unsigned kFlowTagShift = 12;
+  static constexpr uint32_t kPacketCountMask = (1U << kFlowTagShift) - 1;
+  static constexpr uint32_t kEarlyReportFlag = 1U << 27U;
+  static constexpr uint32_t kFinalReportFlag = 1U << 28U;
+  static constexpr uint32_t kFlowTagMask = (kEarlyReportFlag - 1) & ~kPacketCountMask;
 
   /// The first and the latest of a series of sequence numbers. The first covers a proof that is still in flight.
   using NumberPair = std::array<uint32_t, 2>;
@@ -98,12 +112,16 @@ class FlowEvidence {
     NumberPair acknowledgements;
   };
 
+  bool is_consumed() const { return is_confirmed_ && !has_remote_packet_; }
   /// Keeps only the record of a confirmed TCP handshake.
   void discard_evidence();
   uint32_t count_active_packet(bool is_outbound);
   void add_tcp_summary(const FlowSummary& summary);
   void add_tcp_acknowledgement(uint32_t number);
   void add_tcp_segment(const FlowSummary& summary);
+  /// Returns true if the tokens show that the inbound `summary` is no copy of an earlier packet. Unlike a comparison of
+  /// payload hashes, this has no collisions.
+  bool has_distinct_token(const FlowSummary& summary) const;
   void add_udp_token(uint64_t token, bool is_outbound);
   void add_udp_packet(const FlowSummary& summary, bool is_late);
 
@@ -112,8 +130,8 @@ class FlowEvidence {
     /// Two tokens of either side: the lowest bit is set for the server's, and zero is a free slot.
     std::array<uint64_t, 2> udp_tokens_;
   };
-  /// Of the first remote packet. From a confirmation until that packet, the count of the ignored remote packets, and
-  /// flags for the reports that were made.
+  /// The ShortPayloadHash of the first remote packet. From a confirmation until that packet, the count of the ignored
+  /// remote packets, the flow's tag, and flags for the reports that were made.
   uint32_t payload_hash_ : kPayloadHashBitCount = 0;
   Initiator initiator_ : 2 = Initiator::kUnknown;
   bool has_ignored_remote_packet_ : 1 = false;  ///< See has_exchange.

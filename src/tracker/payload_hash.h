@@ -20,10 +20,23 @@ inline uint32_t hash_remote_payload(ByteView payload, size_t length) {
   return hash_payload_prefix(payload, length) << 16U | whole_hash;
 }
 
-/// Returns false if two results of hash_remote_payload may stem from copies of one packet.
-inline bool are_payloads_distinct(uint32_t first_hash, uint32_t second_hash) {
-  const bool are_both_whole = static_cast<uint16_t>(first_hash) != 0 && static_cast<uint16_t>(second_hash) != 0;
-  return (first_hash ^ second_hash) >> (are_both_whole ? 0U : 16U) != 0;
-}
+/// What a half-open flow stores of a result of hash_remote_payload.
+struct ShortPayloadHash {
+  static constexpr unsigned kBitCount = 29;
+  static constexpr unsigned kWholeBitCount = kBitCount - 16;
+  static constexpr uint32_t kWholeMask = (1U << kWholeBitCount) - 1;
+
+  uint32_t value;
+
+  static ShortPayloadHash from_hash(uint32_t hash) {
+    const uint32_t whole_hash = static_cast<uint16_t>(hash);
+    return {hash >> 16U << kWholeBitCount | (whole_hash == 0 ? 0 : whole_hash % kWholeMask + 1)};
+  }
+  bool is_whole() const { return (value & kWholeMask) != 0; }
+  /// Returns false if the two may stem from copies of one packet.
+  bool is_distinct_from(ShortPayloadHash other) const {
+    return (value ^ other.value) >> (is_whole() && other.is_whole() ? 0U : kWholeBitCount) != 0;
+  }
+};
 
 }  // namespace seawall::tracker

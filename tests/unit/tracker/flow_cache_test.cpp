@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <vector>
 
 namespace seawall::tracker {
@@ -32,6 +33,35 @@ TEST(FlowCache, KeepsFirstPacketsWhileTheAnswersLag) {
     }
   }
   EXPECT_EQ(lost_count, 0);
+}
+
+TEST(FlowCache, NewFlowDoesNotInheritTheConfirmationOfOneWithItsFingerprint) {
+  const auto make_key = [](uint32_t remote) {
+    return SessionKey{Address::from_ipv4(remote), Address::from_ipv4(1), 1, 1, Transport::kUdp};
+  };
+  const KeyedHash hash(HashKey{1});
+  std::map<uint32_t, uint32_t> remotes_by_fingerprint;
+  const auto get_fingerprint = [&](uint32_t remote) {
+    return static_cast<uint32_t>(hash_session_key(hash, make_key(remote)));
+  };
+  uint32_t remote = 0;
+  while (remotes_by_fingerprint.emplace(get_fingerprint(remote), remote).second) ++remote;
+  const uint32_t colliding_remote = remotes_by_fingerprint.at(get_fingerprint(remote));
+
+  Counters counters;
+  FlowCache cache(/*answered_capacity=*/16, HashKey{1}, counters);
+  const auto confirm_flow = [&](uint32_t flow_remote) {
+    bool was_confirmed = false;
+    cache.visit_flows(std::array{FlowSummary{.key = make_key(flow_remote), .is_outbound = true}}, {},
+                      [&](const FlowSummary& /*summary*/, FlowEvidence& evidence, uint32_t /*silence*/) {
+                        was_confirmed = evidence.is_confirmed();
+                        evidence.record_confirmation(Proof::kEcho);
+                      });
+    return was_confirmed;
+  };
+  EXPECT_FALSE(confirm_flow(remote));
+  EXPECT_TRUE(confirm_flow(remote));
+  EXPECT_FALSE(confirm_flow(colliding_remote));
 }
 
 /// The flows of one server in each 16 steps of about 1 ms.
