@@ -47,7 +47,7 @@ json summarize_spec(const rules::Spec& spec) {
   size_t list_prefix_count = 0;
   for (const auto& [name, prefixes] : spec.lists) list_prefix_count += prefixes.size();
   return {{"version", spec.version},
-          {"format", rules::find_format2_feature(spec) ? 2 : 1},
+          {"format", rules::choose_format(spec)},
           {"protected_prefix_count", spec.protected_prefixes.size()},
           {"server_count", spec.servers.size()},
           {"rule_count", spec.rules.size()},

@@ -403,6 +403,8 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
     validate_blocks(merged);
     compile_other_rules(merged);  // Only for its errors.
   }
+  if (const auto feature = has_previous_release_ ? find_format3_feature(merged) : std::nullopt)
+    throw Error("a node of commit 6a3d1eb cannot read {}; finish the upgrade first", *feature);
   attempt.result.hazards = find_hazards(spec_, merged);
   append_texts(restored_moves.hazards, attempt.result.hazards);
   append_texts(moves.hazards, attempt.result.hazards);

@@ -1,5 +1,5 @@
 /// The format: magic, format version, checksum of the rest, rule set version, content. The content is the fields of
-/// format 1 by position, followed in format 2 by a map from the name of each added field to its encoded value.
+/// format 1 by position, followed in later formats by a map from the name of each added field to its encoded value.
 #include "rules/formats/codec.h"
 
 #include <xxhash.h>
@@ -23,8 +23,8 @@ uint64_t hash_bytes(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.siz
 
 void encode_added_fields(const Spec& spec, Encoder& encoder) {
   std::map<std::string, Bytes> fields;
-  visit_added_fields(spec, [&](const FieldPath& path, const auto& value, const auto& /*format1_value*/) {
-    fields[path.format_name()] = encode_fields(value);
+  visit_added_fields(spec, [&](const FieldPath& path, const auto& value, const auto& implied_value) {
+    if (path.first_format_version == 2 || value != implied_value) fields[path.format_name()] = encode_fields(value);
   });
   encoder(fields);
 }
@@ -32,9 +32,12 @@ void encode_added_fields(const Spec& spec, Encoder& encoder) {
 void decode_added_fields(Decoder& decoder, Spec& spec) {
   std::map<std::string, Bytes> fields;
   decoder(fields);
-  visit_added_fields(spec, [&](const FieldPath& path, auto& value, const auto& /*format1_value*/) {
-    const auto field = fields.extract(path.format_name());
-    if (field) value = decode_fields<std::remove_reference_t<decltype(value)>>(field.mapped());
+  visit_added_fields(spec, [&](const FieldPath& path, auto& value, const auto& implied_value) {
+    if (const auto field = fields.extract(path.format_name())) {
+      value = decode_fields<std::remove_reference_t<decltype(value)>>(field.mapped());
+    } else if (path.first_format_version > 2) {
+      value = implied_value;
+    }
   });
   if (!fields.empty()) {
     throw DecodeError("the rule set has the field {}, which this build does not know",
@@ -42,7 +45,19 @@ void decode_added_fields(Decoder& decoder, Spec& spec) {
   }
 }
 
+/// Names an added field, of `format_min` or a later format, that differs from its implied value.
+std::optional<std::string> find_stated_field(const Spec& spec, uint32_t format_min) {
+  std::optional<std::string> feature;
+  visit_added_fields(spec, [&](const FieldPath& path, const auto& value, const auto& implied_value) {
+    if (!feature && path.first_format_version >= format_min && value != implied_value)
+      feature = "the setting " + path.format_name();
+  });
+  return feature;
+}
+
 }  // namespace
+
+std::optional<std::string> find_format3_feature(const Spec& spec) { return find_stated_field(spec, 3); }
 
 std::optional<std::string> find_format2_feature(const Spec& spec) {
   if (spec.version > kFormat1VersionMax) return "a version above " + std::to_string(kFormat1VersionMax);
@@ -50,15 +65,17 @@ std::optional<std::string> find_format2_feature(const Spec& spec) {
     return fmt::format("over {} services", kFormat1ServiceTotalMax);
   const auto shared = std::ranges::adjacent_find(spec.servers, {}, &Server::address);
   if (shared != spec.servers.end()) return "several servers at " + to_string(shared->address);
-  std::optional<std::string> feature;
-  visit_added_fields(spec, [&](const FieldPath& path, const auto& value, const auto& format1_value) {
-    if (!feature && value != format1_value) feature = "the setting " + path.format_name();
-  });
-  return feature;
+  if (auto feature = find_stated_field(spec, 2)) return feature;
+  return find_format3_feature(spec);
+}
+
+uint32_t choose_format(const Spec& spec) {
+  if (find_format3_feature(spec)) return 3;
+  return find_format2_feature(spec) ? 2 : 1;
 }
 
 Bytes encode(const Spec& spec) {
-  const uint32_t format = find_format2_feature(spec) ? 2 : 1;
+  const uint32_t format = choose_format(spec);
   Bytes encoded;
   ByteWriter writer(encoded);
   writer.write(kMagic);

@@ -11,10 +11,14 @@ namespace seawall::rules {
 
 /// The newest format. A set is encoded in the oldest format that represents it exactly, so its hash is the same in
 /// every release.
-inline constexpr uint32_t kRuleFormatVersion = 2;
+inline constexpr uint32_t kRuleFormatVersion = 3;
 
 /// Names a setting of `spec` that format 1 cannot represent.
 std::optional<std::string> find_format2_feature(const Spec& spec);
+/// Names a setting of `spec` that format 2, the newest that commit 6a3d1eb reads, cannot represent.
+std::optional<std::string> find_format3_feature(const Spec& spec);
+/// Returns the format in which encode() writes `spec`.
+uint32_t choose_format(const Spec& spec);
 
 /// Returns the compact, self-contained and checksummed form in which a rule set travels and is stored. Equal specs
 /// give equal bytes. `spec` must be valid.

@@ -49,9 +49,17 @@ bool is_derived_limit(const LimitField<ServerLimits>& field, const ServerLimits&
   return limits.*field.member == inherited.*field.member;
 }
 
+/// Such a field is omitted, so that commit 6a3d1eb can read the text of every set that it can decode.
+template <typename Limits>
+bool is_implied(const LimitField<Limits>& field, const Limits& limits) {
+  return field.first_format_version > 2 && limits.*field.member == Limits{}.*field.member;
+}
+
 std::string format_site_limits(const SiteLimits& limits) {
   std::string text = "[site]\n";
-  for (const auto& field : kSiteLimitFields) text += fmt::format("{} = {}\n", field.key, limits.*field.member);
+  for (const auto& field : kSiteLimitFields) {
+    if (!is_implied(field, limits)) text += fmt::format("{} = {}\n", field.key, limits.*field.member);
+  }
   return text;
 }
 
@@ -65,7 +73,8 @@ std::string format_server_limits(const std::string& name, const ServerLimits& li
     const bool is_derived =
         is_unstated && is_derived_limit(field, limits, inherited == nullptr ? ServerLimits{} : *inherited);
     const bool is_inherited = inherited != nullptr && value == inherited->*field.member && is_derived == is_unstated;
-    if (!is_inherited) text += fmt::format("{}{} = {}\n", is_derived ? "# " : "", field.key, value);
+    if (!is_inherited && (inherited != nullptr || !is_implied(field, limits)))
+      text += fmt::format("{}{} = {}\n", is_derived ? "# " : "", field.key, value);
   }
   if (inherited == nullptr || limits.session_cap != inherited->session_cap) {
     text += format_string_key("session_cap", format_enum(limits.session_cap, kSessionCapNames));

@@ -1,5 +1,6 @@
-/// The fields that format 2 adds to format 1. They are encoded by name, so a new one needs only a row in
-/// kServerLimitFields, kSiteLimitFields or kAddedProfileFields. A set that lacks a field has its default value.
+/// The fields that later formats add to format 1. They are encoded by name, so a new one needs only a row in
+/// kServerLimitFields, kSiteLimitFields or kAddedProfileFields. A field of format 3 is encoded only if it differs from
+/// its implied value, so a set that uses none stays readable for commit 6a3d1eb.
 #pragma once
 
 #include <string_view>
@@ -14,6 +15,7 @@ template <typename Value>
 struct ProfileField {
   std::string_view key;
   Value Profile::* member;
+  uint32_t first_format_version = 2;
 };
 
 /// The members of Profile that encode_profile omits.
@@ -38,28 +40,32 @@ struct FieldPath {
   std::string_view table;
   std::string_view item_name;
   std::string_view key;
+  uint32_t first_format_version = 2;
 
   std::string format_name() const;
 };
 
-/// Calls `visit(path, value, format1_value)` for each added field of `spec`, which may be const. `format1_value` is
+/// Calls `visit(path, value, implied_value)` for each added field of `spec`, which may be const. `implied_value` is
 /// the value that the field has after a round trip through format 1.
 void visit_added_fields(auto& spec, auto visit) {
   for (const auto& field : kSiteLimitFields) {
     if (field.first_format_version == 1) continue;
-    visit(FieldPath{"site", "", field.key}, spec.site.*field.member, SiteLimits{}.*field.member);
+    visit(FieldPath{"site", "", field.key, field.first_format_version}, spec.site.*field.member,
+          SiteLimits{}.*field.member);
   }
   for (auto& [name, limits] : spec.limits) {
     for (const auto& field : kServerLimitFields) {
       if (field.first_format_version == 1) continue;
-      visit(FieldPath{"limits", name, field.key}, limits.*field.member, ServerLimits{}.*field.member);
+      visit(FieldPath{"limits", name, field.key, field.first_format_version}, limits.*field.member,
+            ServerLimits{}.*field.member);
     }
   }
   for (auto& entry : spec.profiles) {
     Profile format1_profile = remove_added_fields(entry.second);
     complete_shipped_profile(format1_profile);
     const auto visit_rows = [&](const auto&... field) {
-      (visit(FieldPath{"profiles", entry.first, field.key}, entry.second.*field.member, format1_profile.*field.member),
+      (visit(FieldPath{"profiles", entry.first, field.key, field.first_format_version}, entry.second.*field.member,
+             format1_profile.*field.member),
        ...);
     };
     std::apply(visit_rows, kAddedProfileFields);
