@@ -1,5 +1,6 @@
 #include "config/cluster_config.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -59,12 +60,49 @@ void validate_address_families(const ClusterConfig& config, const NodeConfig& no
     require_family(node.summary_address, "summary_address", peer.summary_address, "summary_address");
   }
   for (const RouterConfig& router : config.routers) {
-    if (!router.sends_to(node.role)) continue;
+    if (!router.sends_to(node)) continue;
     if (node.role == Role::kFilter && router.next_hop) {
       require_family(node.packet_address, "packet_address", *router.next_hop, "next_hop");
     }
     require_family(node.bfd_ready_address, "bfd_ready_address", router.bfd_address, "bfd_address");
     require_family(node.bfd_usable_address, "bfd_usable_address", router.bfd_address, "bfd_address");
+  }
+}
+
+std::string parse_name(std::string_view text, std::string_view kind) {
+  const std::string_view name = trim_spaces(text);
+  const auto is_allowed = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter == '-' || letter == '_' || letter == '.';
+  };
+  if (name.empty() || name.size() > kNodeNameSizeMax || std::isalnum(static_cast<unsigned char>(name[0])) == 0 ||
+      !std::ranges::all_of(name, is_allowed)) {
+    throw Error("{} name {} must be 1 to {} letters, digits, \"-\", \"_\" or \".\", and start with a letter or digit",
+                kind, quote_value(text), kNodeNameSizeMax);
+  }
+  return std::string(name);
+}
+
+/// A missing or misspelt site would leave a filter without a router, or a router without nodes.
+void validate_sites(const ClusterConfig& config) {
+  const auto has_site = [](const auto& item) { return !item.site.empty(); };
+  if (std::ranges::none_of(config.nodes, has_site) && std::ranges::none_of(config.routers, has_site)) return;
+  constexpr std::string_view kMissingSite = "has no site; give every node and router a site, or none";
+  for (const NodeConfig& node : config.nodes) {
+    if (!has_site(node)) throw Error("{} {}", node.name, kMissingSite);
+  }
+  for (const RouterConfig& router : config.routers) {
+    if (!has_site(router)) throw Error("router {} {}", to_string(router.address), kMissingSite);
+    if (std::ranges::none_of(config.nodes, [&](const NodeConfig& node) { return router.sends_to(node); })) {
+      throw Error("router {} is at site {}, which has no {}; correct its site", to_string(router.address), router.site,
+                  router.node_role ? to_string(*router.node_role) : "node");
+    }
+  }
+  for (const NodeConfig& node : config.nodes) {
+    const auto sends_to_node = [&](const RouterConfig& router) { return router.sends_to(node); };
+    if (node.role == Role::kFilter && std::ranges::none_of(config.routers, sends_to_node)) {
+      throw Error("{} is at site {}, which has no router for filters; correct its site, or add a [[router]]", node.name,
+                  node.site);
+    }
   }
 }
 
@@ -94,18 +132,9 @@ std::vector<Address> ClusterConfig::list_undeclared_routers() const {
   return addresses;
 }
 
-std::string parse_node_name(std::string_view text) {
-  const std::string_view name = trim_spaces(text);
-  const auto is_allowed = [](unsigned char letter) {
-    return std::isalnum(letter) != 0 || letter == '-' || letter == '_' || letter == '.';
-  };
-  if (name.empty() || name.size() > kNodeNameSizeMax || std::isalnum(static_cast<unsigned char>(name[0])) == 0 ||
-      !std::ranges::all_of(name, is_allowed)) {
-    throw Error("node name {} must be 1 to {} letters, digits, \"-\", \"_\" or \".\", and start with a letter or digit",
-                quote_value(text), kNodeNameSizeMax);
-  }
-  return std::string(name);
-}
+std::string parse_node_name(std::string_view text) { return parse_name(text, "node"); }
+
+std::string parse_site_name(std::string_view text) { return absl::AsciiStrToLower(parse_name(text, "site")); }
 
 void validate_cluster_config(const ClusterConfig& config) {
   if (config.routers.size() > ClusterConfig::kRouterCountMax) {
@@ -132,6 +161,7 @@ void validate_cluster_config(const ClusterConfig& config) {
     throw Error("the cluster has no filter; add at least one");
   }
   validate_unique_addresses(config);
+  validate_sites(config);
 }
 
 unsigned get_loopback_port_count(unsigned node_count) { return kRouterPortCount + node_count * kPortsPerNode; }

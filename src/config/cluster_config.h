@@ -40,6 +40,7 @@ struct NodeConfig {
   std::vector<unsigned> cores;   ///< Worker i is pinned to cores[i % size]; empty means no pinning.
   std::string xdp_interface;     ///< If set, packets arrive by AF_XDP on this interface.
   std::string mirror_interface;  ///< Trackers only: if set, every frame on this interface is a mirror copy.
+  std::string site;              ///< Empty in a cluster without sites.
 
   bool operator==(const NodeConfig&) const = default;
 };
@@ -52,8 +53,11 @@ struct RouterConfig {
   std::optional<Role> node_role;
   /// Receives the filters' output for the packets that this router sent. The default is ClusterConfig::next_hop.
   std::optional<Endpoint> next_hop;
+  /// The router watches and sends to the nodes of this site only. Empty in a cluster without sites.
+  std::string site;
 
   bool sends_to(Role role) const { return node_role.value_or(role) == role; }
+  bool sends_to(const NodeConfig& node) const { return site == node.site && sends_to(node.role); }
 
   bool operator==(const RouterConfig&) const = default;
 };
@@ -113,7 +117,10 @@ std::string format_node_config(const NodeConfig& node);
 NodeConfig parse_node_config(std::string_view text);
 /// Refuses a name that is not safe in file names, labels and commands.
 std::string parse_node_name(std::string_view text);
-/// Throws an Error on duplicate names, ids or addresses, or on a wrong number of voters or filters.
+/// The same for the name of a site, which is returned in lower case.
+std::string parse_site_name(std::string_view text);
+/// Throws an Error on duplicate names, ids or addresses, on a wrong number of voters or filters, or on incomplete
+/// sites.
 void validate_cluster_config(const ClusterConfig& config);
 
 /// The number of consecutive ports from base_port that a loopback cluster uses on 127.0.0.1.

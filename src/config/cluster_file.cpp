@@ -46,6 +46,7 @@ NodeConfig read_node(const TomlTable& table) {
   node.id = table.get_integer<NodeId>("id", 0, kNodeCountMax - 1);
   node.name = table.require("name").parse_with(parse_node_name);
   node.role = table.get_enum("role", kRoleNames);
+  if (const auto value = table.find("site")) node.site = value->parse_with(parse_site_name);
   node.is_voter = table.get_boolean("voter", false);
   for (const auto& [key, member] : kEndpointKeys) node.*member = read_endpoint(table, key);
   if (node.role == Role::kTracker) node.summary_address = read_endpoint(table, "summary_address");
@@ -89,6 +90,7 @@ ClusterConfig read_cluster(const TomlTable& root) {
     config.routers.push_back({table.require("address").parse_with(parse_address), read_endpoint(table, "bfd_address")});
     if (table.contains("node_role")) config.routers.back().node_role = table.get_enum("node_role", kRoleNames);
     if (table.contains("next_hop")) config.routers.back().next_hop = read_endpoint(table, "next_hop");
+    if (const auto value = table.find("site")) config.routers.back().site = value->parse_with(parse_site_name);
   }
   for (const TomlTable& table : root.get_tables("node")) config.nodes.push_back(read_node(table));
   return config;
@@ -121,6 +123,7 @@ std::string format_node_config(const NodeConfig& node) {
   std::string text =
       fmt::format("[[node]]\nid = {}\nname = \"{}\"\nrole = \"{}\"\n", node.id, node.name, to_string(node.role));
   const auto output = std::back_inserter(text);
+  if (!node.site.empty()) fmt::format_to(output, "site = \"{}\"\n", node.site);
   if (node.role == Role::kTracker) fmt::format_to(output, "voter = {}\n", node.is_voter);
   for (const auto& [key, member] : kEndpointKeys) fmt::format_to(output, "{} = \"{}\"\n", key, to_string(node.*member));
   if (node.role == Role::kTracker)
@@ -162,6 +165,7 @@ std::string format_cluster_config(const ClusterConfig& config) {
   for (const RouterConfig& router : config.routers) {
     text += fmt::format("\n[[router]]\naddress = \"{}\"\nbfd_address = \"{}\"\n", to_string(router.address),
                         to_string(router.bfd_address));
+    if (!router.site.empty()) text += fmt::format("site = \"{}\"\n", router.site);
     if (router.node_role) text += fmt::format("node_role = \"{}\"\n", to_string(*router.node_role));
     if (router.next_hop) text += fmt::format("next_hop = \"{}\"\n", to_string(*router.next_hop));
   }

@@ -27,7 +27,7 @@ constexpr size_t kUsableEndpointIndex = 1;
 std::vector<Endpoint> get_router_addresses(const NodeState& state) {
   std::vector<Endpoint> addresses;
   for (const RouterConfig& router : state.get_cluster().routers) {
-    if (router.sends_to(state.get_node().role)) addresses.push_back(router.bfd_address);
+    if (router.sends_to(state.get_node())) addresses.push_back(router.bfd_address);
   }
   return addresses;
 }
@@ -37,7 +37,7 @@ std::vector<Endpoint> list_next_hops(const NodeState& state) {
   std::vector<Endpoint> next_hops;
   if (state.get_node().role != Role::kFilter) return next_hops;
   for (const RouterConfig& router : state.get_cluster().routers) {
-    if (router.sends_to(Role::kFilter)) next_hops.push_back(state.get_cluster().get_next_hop(router));
+    if (router.sends_to(state.get_node())) next_hops.push_back(state.get_cluster().get_next_hop(router));
   }
   return next_hops;
 }
@@ -64,10 +64,9 @@ std::vector<BfdEndpoint> make_bfd_endpoints(NodeState& state, const OutputMonito
 /// Converts bits that follow get_router_addresses() into bits that mean the same on nodes of both roles.
 replication::RouterSet to_router_set(const NodeState& state, uint64_t peers) {
   replication::RouterSet set = 0;
-  const Role role = state.get_node().role;
   const std::vector<RouterConfig>& routers = state.get_cluster().routers;
   for (size_t index = 0; index < routers.size(); ++index) {
-    if (routers[index].sends_to(role)) set |= (std::exchange(peers, peers >> 1) & 1) << index;
+    if (routers[index].sends_to(state.get_node())) set |= (std::exchange(peers, peers >> 1) & 1) << index;
   }
   return set;
 }

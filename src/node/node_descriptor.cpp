@@ -40,6 +40,7 @@ nlohmann::json encode_node(const NodeConfig& node) {
   for (const auto& [name, member] : kAddressFields) {
     if (has_field(node, member)) encoded[name] = to_string(node.*member);
   }
+  if (!node.site.empty()) encoded["site"] = node.site;
   return encoded;
 }
 
@@ -54,6 +55,7 @@ NodeConfig decode_node(const nlohmann::json& encoded) {
     for (const auto& [name, member] : kAddressFields) {
       if (has_field(node, member)) node.*member = parse_endpoint(encoded.at(name).get<std::string>());
     }
+    if (encoded.contains("site")) node.site = parse_site_name(encoded.at("site").get<std::string>());
     return node;
   } catch (const nlohmann::json::exception& error) {
     throw Error("invalid node description: {}", error.what());

@@ -32,6 +32,7 @@ struct NodeOptions {
   std::string role;
   std::string address;
   std::string second_address;
+  std::string site;
 
   std::optional<MachineAddresses> parse_machine() const {
     if (address.empty()) return std::nullopt;
@@ -229,8 +230,13 @@ class ClusterEditor {
     if (options_.role.empty()) throw Error("cluster.toml does not list {}; give its --role", options_.name);
     ClusterConfig known = file_;
     known.nodes.insert(known.nodes.begin(), roster_.begin(), roster_.end());
+    const std::string site = options_.site.empty() ? "" : parse_site_name(options_.site);
+    if (site.empty() && !file_.nodes.front().site.empty()) throw Error("the cluster has sites; give the node's --site");
+    // The last node of the role is the template, and each site may have its own tunnel address.
+    std::ranges::stable_partition(known.nodes, [&](const NodeConfig& other) { return other.site != site; });
     NodeConfig node = make_new_node(known, options_.name, options_.role == "filter" ? Role::kFilter : Role::kTracker,
                                     options_.parse_machine());
+    node.site = site;
     // A third voter is what lets a cluster survive the loss of a tracker.
     node.is_voter = node.role == Role::kTracker && std::ranges::count(roster_, true, &NodeConfig::is_voter) < 3;
     return node;
@@ -328,6 +334,7 @@ void add_cluster_commands(CLI::App& app) {
     command->add_option("NAME,--name", options->name, "The node")->required();
   add->add_option("--role", options->role, "Not needed if cluster.toml already lists the node")
       ->transform(CLI::IsMember({"filter", "tracker"}, CLI::ignore_case));
+  add->add_option("--site", options->site, "The node's site, in a cluster that has sites");
   add_machine_options(*add, *options);
   add_machine_options(*replace, *options);
 }

@@ -30,13 +30,15 @@ struct InitOptions {
   std::string tracker_tunnel_address;
 };
 
-/// Parses ADDRESS[:BFD_PORT][=NEXT_HOP].
-RouterConfig parse_router(const std::string& argument) {
+/// Parses ADDRESS[:BFD_PORT][=NEXT_HOP][@SITE].
+RouterConfig parse_router(const std::string& argument_with_site) {
+  const std::string argument = argument_with_site.substr(0, argument_with_site.find('@'));
   const std::string text = argument.substr(0, argument.find('='));
   const bool has_port = text.starts_with('[') || std::ranges::count(text, ':') == 1;
   const Endpoint bfd_address = has_port ? parse_endpoint(text) : Endpoint{parse_address(text), kBfdPort};
   RouterConfig router{bfd_address.address, bfd_address};
   if (text != argument) router.next_hop = parse_endpoint(argument.substr(text.size() + 1));
+  if (argument != argument_with_site) router.site = parse_site_name(argument_with_site.substr(argument.size() + 1));
   return router;
 }
 
@@ -119,14 +121,15 @@ void add_init_command(CLI::App& app) {
   auto* next_hop = command.add_option("--next-hop", options->next_hop, "Where accepted packets go, in VXLAN")
                        ->type_name("HOST:PORT");
   auto* routers = command.add_option("--router", options->routers, "A router that sends packets and runs BFD; repeats")
-                      ->type_name("ADDRESS[:BFD_PORT][=NEXT_HOP]")
+                      ->type_name("ADDRESS[:BFD_PORT][=NEXT_HOP][@SITE]")
                       ->default_str("")
                       ->allow_extra_args(false);
-  auto* hosts = command.add_option("--hosts", options->host_list_path, "Lines of NAME ROLE ADDRESS [SECOND_ADDRESS]")
-                    ->type_name("FILE")
-                    ->default_str("")
-                    ->excludes(trackers, filters)
-                    ->needs(next_hop, routers);
+  auto* hosts =
+      command.add_option("--hosts", options->host_list_path, "Lines of NAME[@SITE] ROLE ADDRESS [SECOND_ADDRESS]")
+          ->type_name("FILE")
+          ->default_str("")
+          ->excludes(trackers, filters)
+          ->needs(next_hop, routers);
   command.add_option("--filter-tunnel", options->filter_tunnel_address, "The VXLAN address that all filters share")
       ->type_name("ADDRESS")
       ->needs(hosts);

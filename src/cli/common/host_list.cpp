@@ -32,9 +32,11 @@ NodeConfig parse_host(const std::vector<std::string>& fields, const std::vector<
   const Address address = parse_address(fields[2]);
   const auto block_index =
       std::ranges::count(earlier_nodes, address, [](const NodeConfig& node) { return node.peer_address.address; });
+  const std::string name = fields[0].substr(0, fields[0].find('@'));
   NodeConfig node =
-      make_host_node(static_cast<NodeId>(earlier_nodes.size()), parse_node_name(fields[0]),
+      make_host_node(static_cast<NodeId>(earlier_nodes.size()), parse_node_name(name),
                      parse_enum(fields[1], kRoleNames), address, base_port + get_loopback_port_count(block_index));
+  if (name != fields[0]) node.site = parse_site_name(fields[0].substr(name.size() + 1));
   if (fields.size() == 4) {
     node.packet_address.port = kVxlanPort;
     node.bfd_ready_address.port = kBfdPort;
