@@ -19,10 +19,14 @@ namespace {
 namespace asio = boost::asio;
 using asio::use_awaitable;
 using asio::ip::tcp;
+using asio::ip::udp;
 using Clock = std::chrono::steady_clock;
 
 constexpr std::size_t kChunkSizeMax = 16384;
 constexpr std::size_t kQueuedChunkCountMax = 256;
+constexpr std::size_t kQueuedDatagramCountMax = 65536;
+constexpr std::size_t kDatagramSizeMax = 65536;
+constexpr int kDatagramBufferSize = 32 << 20;
 constexpr auto kCutPollInterval = std::chrono::milliseconds(5);
 
 /// Bytes in transit; no bytes mean that the sender closed the connection.
@@ -32,7 +36,8 @@ struct Chunk {
 };
 
 struct ChunkQueue {
-  explicit ChunkQueue(const asio::any_io_executor& executor) : channel(executor, kQueuedChunkCountMax) {}
+  explicit ChunkQueue(const asio::any_io_executor& executor, std::size_t capacity = kQueuedChunkCountMax)
+      : channel(executor, capacity) {}
 
   asio::experimental::channel<void(boost::system::error_code, Chunk)> channel;
   std::size_t unsent_count = 0;  ///< Includes the chunk that has left the channel.
@@ -59,8 +64,8 @@ asio::awaitable<void> receive_chunks(tcp::socket& source, LinkCondition& link, C
     const Clock::time_point now = Clock::now();
     const Clock::time_point departure = std::max(link.busy_until, now);
     link.busy_until = departure + transmission;
-    const Clock::time_point arrival = link.busy_until + std::chrono::nanoseconds(link.delay_ns);
-    if (arrival > now || link.cut_count > 0) ++link.delayed_count;
+    const Clock::time_point arrival = link.busy_until + link.base_delay + std::chrono::nanoseconds(link.delay_ns);
+    if (arrival > now + link.base_delay || link.cut_count > 0) ++link.delayed_count;
     std::size_t sent_size = 0;
     if (size != 0 && arrival <= now && link.cut_count == 0 && queue.unsent_count == 0) {
       boost::system::error_code write_error;  // send_chunks repeats the write, and handles the error.
@@ -95,6 +100,7 @@ asio::awaitable<void> relay_connection(tcp::socket client, tcp::endpoint target,
   }
   co_await wait_until_healed(to_target);
   co_await wait_until_healed(from_target);
+  co_await sleep_until(Clock::now() + to_target.base_delay + from_target.base_delay);  // TCP's handshake.
   tcp::socket server(client.get_executor());
   co_await server.async_connect(target, use_awaitable);
   for (tcp::socket* socket : {&client, &server}) {
@@ -114,6 +120,29 @@ asio::awaitable<void> accept_connections(tcp::acceptor acceptor, tcp::endpoint t
     asio::co_spawn(acceptor.get_executor(), relay_connection(std::move(client), target, to_target, from_target),
                    asio::detached);
   }
+}
+
+asio::awaitable<void> receive_datagrams(udp::socket& socket, Clock::duration delay, ChunkQueue& queue) {
+  std::string buffer(kDatagramSizeMax, '\0');
+  while (true) {
+    const std::size_t size = co_await socket.async_receive(asio::buffer(buffer), use_awaitable);
+    queue.channel.try_send(boost::system::error_code(), Chunk{Clock::now() + delay, buffer.substr(0, size)});
+  }
+}
+
+asio::awaitable<void> send_datagrams(ChunkQueue& queue, udp::socket& socket) {
+  const udp::endpoint target(asio::ip::address_v4::loopback(), socket.local_endpoint().port());
+  while (true) {
+    const Chunk chunk = co_await queue.channel.async_receive(use_awaitable);
+    co_await sleep_until(chunk.arrival);
+    socket.send_to(asio::buffer(chunk.bytes), target);
+  }
+}
+
+asio::awaitable<void> relay_datagrams(udp::socket socket, Clock::duration delay) {
+  using asio::experimental::awaitable_operators::operator&&;
+  ChunkQueue queue(socket.get_executor(), kQueuedDatagramCountMax);
+  co_await (receive_datagrams(socket, delay, queue) && send_datagrams(queue, socket));
 }
 
 }  // namespace
@@ -142,6 +171,13 @@ std::uint16_t LinkProxy::add_listener(std::uint16_t target_port, LinkCondition& 
                  accept_connections(std::move(acceptor), {loopback, target_port}, to_target, from_target),
                  [](const std::exception_ptr& failure) { std::rethrow_exception(failure); });
   return port;
+}
+
+void LinkProxy::add_datagram_relay(std::uint32_t address, std::uint16_t port, std::chrono::nanoseconds delay) {
+  udp::socket socket(event_loop_->pool, {asio::ip::address_v4(address), port});
+  socket.set_option(udp::socket::receive_buffer_size(kDatagramBufferSize));
+  asio::co_spawn(event_loop_->pool, relay_datagrams(std::move(socket), delay),
+                 [](const std::exception_ptr& failure) { std::rethrow_exception(failure); });
 }
 
 }  // namespace seawall::lab

@@ -100,6 +100,7 @@ ClusterConfig create_cluster(const Scenario& scenario, const ClusterDirectory& d
   config.use_offloads = scenario.traffic.use_offloads;
   config.bfd_interval = std::chrono::ceil<std::chrono::milliseconds>(settings.bfd_interval);
   config.bfd_multiplier = settings.bfd_multiplier;
+  settings.sites.assign_sites(config);
   assign_workers(settings.trackers, Role::kTracker, settings.pins_workers, config.nodes);
   assign_workers(settings.filters, Role::kFilter, settings.pins_workers, config.nodes);
   if (link_type != LinkType::kLoopback) VethNetwork::assign_addresses(link_type, config);
@@ -120,32 +121,7 @@ LocalCluster::LocalCluster(const Scenario& scenario, const ClusterDirectory& dir
     nodes_.emplace_back(node, directory, scenario.cluster.old_binary, exclude_other_workers(role.cores, node, config_));
     if (scenario.cluster.uses_warm_restarts) nodes_.back().retain_memory();
   }
-  if (scenario.has_fault(FaultType::kPartition) || scenario.has_fault(FaultType::kSlowLink)) route_through_proxy();
-}
-
-void LocalCluster::route_through_proxy() {
-  for (const NodeConfig& source : config_.nodes) {
-    for (const NodeConfig& destination : config_.nodes) {
-      if (source.id == destination.id) continue;
-      Link& link = links_[{source.id, destination.id}];
-      Link& reverse = links_[{destination.id, source.id}];
-      const uint16_t proxy_port = proxy_.add_listener(destination.peer_address.port, link.condition, reverse.condition);
-      link.route = &get_node(source.id).get_fault_control().add_route(destination, proxy_port);
-    }
-  }
-}
-
-void LocalCluster::change_link_cut(NodeId source, NodeId destination, int change) {
-  const std::scoped_lock lock(link_mutex_);
-  Link& link = links_.at({source, destination});
-  link.route->is_cut = (link.condition.cut_count += change) > 0;
-}
-
-void LocalCluster::change_link_speed(NodeId source, NodeId destination, Duration latency, double bytes_per_second,
-                                     int change) {
-  LinkCondition& condition = links_.at({source, destination}).condition;
-  condition.delay_ns += change * latency.count();
-  if (bytes_per_second > 0) condition.picoseconds_per_byte += change * static_cast<int64_t>(1e12 / bytes_per_second);
+  links_.add_routes(scenario, nodes_);
 }
 
 std::vector<std::string> LocalCluster::stop_nodes() {

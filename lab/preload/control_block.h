@@ -33,6 +33,7 @@ struct PeerRoute {
   std::uint16_t proxy_port = 0;    ///< Connections to `peer_port` go here instead.
   std::uint16_t summary_port = 0;  ///< Datagrams to the ports from this one are dropped while `is_cut`.
   std::uint16_t summary_port_count = 0;
+  std::uint32_t summary_relay_address = 0;  ///< If not 0, those datagrams go to the same port of this address.
   std::atomic<bool> is_cut = false;
 };
 
@@ -55,7 +56,7 @@ struct ControlBlock {
   std::atomic<std::uint64_t> clock_change_count = 0;
   mutable std::atomic<std::uint64_t> seen_clock_change_count = 0;  ///< Its value at the node's last reading of a clock.
 
-  std::uint32_t route_count = 0;  ///< Set before the node starts; 0 in a scenario without link faults.
+  std::uint32_t route_count = 0;  ///< Set before the node starts; only links with a delay or a fault have a route.
   std::array<PeerRoute, kRouteCountMax> routes;
 };
 

@@ -1,4 +1,4 @@
-// Sends peer connections through the lab's link proxy, and drops the summary datagrams that would cross a cut link.
+// Sends peer connections and summary datagrams through the lab's link proxy, and drops the datagrams of a cut link.
 
 #include <netinet/in.h>
 #include <sys/socket.h>
@@ -25,14 +25,19 @@ std::uint16_t get_port(const void* address, socklen_t size) {
   return ipv4.sin_family == AF_INET ? ntohs(ipv4.sin_port) : 0;
 }
 
-bool crosses_cut_link(const void* destination, socklen_t size) {
+/// Returns the route of a datagram to a tracker's summary port, if it is cut or relayed.
+const PeerRoute* find_summary_route(const void* destination, socklen_t size) {
   const std::uint16_t port = get_port(destination, size);
-  return port != 0 && std::ranges::any_of(get_routes(), [port](const PeerRoute& route) {
-           return port >= route.summary_port && port < route.summary_port + route.summary_port_count && route.is_cut;
-         });
+  for (const PeerRoute& route : get_routes()) {
+    if (port < route.summary_port || port >= route.summary_port + route.summary_port_count) continue;
+    return route.is_cut || route.summary_relay_address != 0 ? &route : nullptr;
+  }
+  return nullptr;
 }
 
-bool crosses_cut_link(const msghdr& message) { return crosses_cut_link(message.msg_name, message.msg_namelen); }
+const PeerRoute* find_summary_route(const msghdr& message) {
+  return find_summary_route(message.msg_name, message.msg_namelen);
+}
 
 ssize_t get_message_size(const msghdr& message) {
   size_t size = 0;
@@ -43,7 +48,7 @@ ssize_t get_message_size(const msghdr& message) {
 }  // namespace
 }  // namespace seawall::lab
 
-using seawall::lab::crosses_cut_link;
+using seawall::lab::find_summary_route;
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): libc's parameter names are reserved identifiers.
 extern "C" {
@@ -57,20 +62,33 @@ int connect(int descriptor, const sockaddr* address, socklen_t size) {
   return SEAWALL_ORIGINAL(connect)(descriptor, reinterpret_cast<const sockaddr*>(&proxy), sizeof proxy);
 }
 
-ssize_t sendto(int descriptor, const void* data, size_t size, int flags, const sockaddr* destination,
-               socklen_t destination_size) {
-  if (crosses_cut_link(destination, destination_size)) return static_cast<ssize_t>(size);
-  return SEAWALL_ORIGINAL(sendto)(descriptor, data, size, flags, destination, destination_size);
+ssize_t sendmsg(int descriptor, const msghdr* message, int flags) {
+  using namespace seawall::lab;
+  const PeerRoute* route = find_summary_route(*message);
+  if (route == nullptr) return SEAWALL_ORIGINAL(sendmsg)(descriptor, message, flags);
+  if (route->is_cut || route->summary_relay_address == 0) return get_message_size(*message);
+  sockaddr_in relay{
+      AF_INET, htons(get_port(message->msg_name, message->msg_namelen)), {htonl(route->summary_relay_address)}};
+  msghdr relayed = *message;
+  relayed.msg_name = &relay;
+  relayed.msg_namelen = sizeof relay;
+  return SEAWALL_ORIGINAL(sendmsg)(descriptor, &relayed, flags);
 }
 
-ssize_t sendmsg(int descriptor, const msghdr* message, int flags) {
-  if (crosses_cut_link(*message)) return seawall::lab::get_message_size(*message);
-  return SEAWALL_ORIGINAL(sendmsg)(descriptor, message, flags);
+ssize_t sendto(int descriptor, const void* data, size_t size, int flags, const sockaddr* destination,
+               socklen_t destination_size) {
+  if (find_summary_route(destination, destination_size) == nullptr) {
+    return SEAWALL_ORIGINAL(sendto)(descriptor, data, size, flags, destination, destination_size);
+  }
+  iovec buffer{const_cast<void*>(data), size};  // sendmsg only reads these.
+  const msghdr message{const_cast<sockaddr*>(destination), destination_size, &buffer, 1};
+  return sendmsg(descriptor, &message, flags);
 }
 
 int sendmmsg(int descriptor, mmsghdr* messages, unsigned message_count, int flags) {
   const std::span batch(messages, message_count);
-  if (std::ranges::none_of(batch, [](const mmsghdr& message) { return crosses_cut_link(message.msg_hdr); })) {
+  if (std::ranges::none_of(batch,
+                           [](const mmsghdr& message) { return find_summary_route(message.msg_hdr) != nullptr; })) {
     return SEAWALL_ORIGINAL(sendmmsg)(descriptor, messages, message_count, flags);
   }
   int sent_count = 0;

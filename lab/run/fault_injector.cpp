@@ -231,19 +231,19 @@ bool FaultInjector::drop_packets(const FaultAction& fault, const NodeList& nodes
 }
 
 bool FaultInjector::impair_links(const FaultAction& fault, const NodeList& nodes, const NodeList& peers) const {
+  NodeLinks& links = context_.local_cluster->get_links();
   const auto change_link = [&](NodeId source, NodeId destination, int change) {
     if (fault.type == FaultType::kPartition) {
-      context_.local_cluster->change_link_cut(source, destination, change);
+      links.change_cut(source, destination, change);
     } else {
-      context_.local_cluster->change_link_speed(source, destination, fault.latency, fault.bytes_per_second, change);
+      links.change_speed(source, destination, fault.latency, fault.bytes_per_second, change);
     }
   };
   const auto count_delayed = [&] {
     uint64_t count = 0;
     for (const NodeId node : nodes) {
       for (const NodeId peer : peers) {
-        count += context_.local_cluster->get_delayed_count(node, peer) +
-                 context_.local_cluster->get_delayed_count(peer, node);
+        count += links.get_delayed_count(node, peer) + links.get_delayed_count(peer, node);
       }
     }
     return count;

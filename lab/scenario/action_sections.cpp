@@ -44,6 +44,8 @@ class ActionReader {
     } else {
       fault.nodes = read_selectors(section, "nodes");
       if (fault.nodes.empty()) section.table.require("nodes").fail("name at least one node");
+      fault.is_between_sites = std::ranges::all_of(
+          fault.nodes, [&](const std::string& selector) { return is_site_selector(selector, nodes_); });
     }
     if (fault.type == FaultType::kClockStep) {
       fault.clock_step =

@@ -25,6 +25,7 @@ void read_cluster(const Section& root, const std::filesystem::path& directory, S
   const Section section = root.get_section("cluster");
   read_role(section, "tracker", 2, cluster.trackers);
   read_role(section, "filter", 1, cluster.filters);
+  cluster.sites = read_site_layout(root, cluster.filters.node_count);
   section.read("pin_workers", cluster.pins_workers);
   section.read_scaled("max_sessions", cluster.max_sessions);
   section.read("history_mebibytes", cluster.history_mebibytes, 1, 1 << 20);
@@ -163,6 +164,15 @@ bool Scenario::has_fault(FaultType type) const {
   return std::ranges::count(faults, type, &FaultAction::type) > 0 || std::ranges::count(chaos.types, type) > 0;
 }
 
+bool Scenario::impairs_local_links() const {
+  const auto is_link_fault = [](FaultType type) {
+    return type == FaultType::kPartition || type == FaultType::kSlowLink;
+  };
+  return std::ranges::any_of(chaos.types, is_link_fault) || std::ranges::any_of(faults, [&](const FaultAction& fault) {
+           return is_link_fault(fault.type) && !fault.is_between_sites;
+         });
+}
+
 bool Scenario::uses_old_disks() const {
   return chaos.concurrency > 0 || std::ranges::count(faults, DiskState::kOld, &FaultAction::disk) > 0;
 }
@@ -189,11 +199,14 @@ Scenario parse_scenario(std::string_view text, const std::filesystem::path& path
     root.get_section("cluster").table.require("links").fail(
         "it applies only to nodes that the lab starts; remove it or --cluster");
   }
-  const std::vector<NodeConfig> nodes =
-      is_external ? options.external_nodes
-                  : make_loopback_cluster(scenario.cluster.trackers.node_count, scenario.cluster.filters.node_count,
-                                          /*base_port=*/10'000)
-                        .nodes;
+  if (!scenario.cluster.sites.names.empty() && (is_external || traffic.link_type != LinkType::kLoopback)) {
+    root.get_sections("site").front().table.require("name").fail(
+        "sites apply only to nodes that the lab starts on loopback; remove them, or cluster.links and --cluster");
+  }
+  ClusterConfig local_cluster = make_loopback_cluster(scenario.cluster.trackers.node_count,
+                                                      scenario.cluster.filters.node_count, /*base_port=*/10'000);
+  scenario.cluster.sites.assign_sites(local_cluster);
+  const std::vector<NodeConfig>& nodes = is_external ? options.external_nodes : local_cluster.nodes;
   read_rules(root.get_section("rules"), traffic.population.server_count, scenario.rules);
   read_traffic(root, nodes, scenario);
   read_actions({LayeredTable({own_root}), options.scale}, nodes, is_external, scenario);

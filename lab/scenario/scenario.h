@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "config/text_input.h"
+#include "lab/scenario/site_layout.h"
 #include "lab/traffic/model/settings.h"
 #include "rules/model/limits.h"
 
@@ -22,6 +23,7 @@ struct RoleSettings {
 struct ClusterSettings {
   RoleSettings trackers{3};
   RoleSettings filters{4};
+  SiteLayout sites;
   bool pins_workers = false;
   bool uses_warm_restarts = false;
   uint64_t max_sessions = 1'000'000;
@@ -168,6 +170,7 @@ struct FaultAction {
   Trigger trigger;
   std::vector<std::string> nodes;    ///< Node selectors.
   std::vector<std::string> peers;    ///< The other end of the affected links; empty means every other node.
+  bool is_between_sites = false;     ///< `nodes` are whole sites, so it affects no link within a site.
   std::optional<Duration> duration;  ///< Empty lasts until the scenario's duration has passed.
   DiskState disk = DiskState::kIntact;
   RejoinGoal rejoin_goal = RejoinGoal::kReady;
@@ -222,6 +225,8 @@ struct Scenario {
 
   /// Returns whether a listed or a random fault can be of this type.
   bool has_fault(FaultType type) const;
+  /// Returns whether a fault can cut or slow a link between two nodes of one site.
+  bool impairs_local_links() const;
   bool uses_old_disks() const;
 };
 

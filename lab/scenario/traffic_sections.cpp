@@ -58,8 +58,13 @@ Schedule read_schedule(const Section& section) {
   return schedule;
 }
 
-void read_router(const Section& section, unsigned filter_count, RouterSettings& router) {
+void read_router(const Section& section, const std::vector<NodeConfig>& nodes, RouterSettings& router) {
+  const auto filter_count = static_cast<size_t>(std::ranges::count(nodes, Role::kFilter, &NodeConfig::role));
+  const bool has_sites = std::ranges::count(nodes, nodes.front().site, &NodeConfig::site) < std::ssize(nodes);
   section.read("hashing", router.hashing, kHashingNames);
+  if (has_sites && router.hashing == Hashing::kModulo) {
+    section.table.require("hashing").fail(R"(a cluster with several sites needs "resilient")");
+  }
   section.read("convergence_time", router.convergence_time);
   for (const TomlValue& weight : section.table.get_list("weights")) {
     if (router.weights.size() == filter_count) weight.fail("there are more weights than filters");
@@ -69,6 +74,11 @@ void read_router(const Section& section, unsigned filter_count, RouterSettings& 
     router.reseed_times.push_back(time.as_duration({}, kScenarioDurationMax));
   }
   std::ranges::sort(router.reseed_times);
+  for (const Section& entry : section.get_sections("move")) {
+    if (!has_sites) entry.table.fail("players can move only between sites; add two [[site]] tables");
+    SiteMove& move = router.site_moves.emplace_back(entry.table.get_duration("at", {}, kScenarioDurationMax));
+    entry.read_fraction("fraction", move.fraction);
+  }
 }
 
 void read_stream(const Section& section, StreamSettings& stream) {
@@ -246,8 +256,7 @@ void read_traffic(const Section& root, const std::vector<NodeConfig>& nodes, Sce
   lab.read("segments_per_batch", traffic.segments_per_batch, 1, 128);
   lab.read("batch_interval", traffic.batch_interval, 10us);
   traffic.cores = lab.read_cores("cores");
-  const auto filter_count = static_cast<unsigned>(std::ranges::count(nodes, Role::kFilter, &NodeConfig::role));
-  read_router(root.get_section("router"), filter_count, traffic.router);
+  read_router(root.get_section("router"), nodes, traffic.router);
   read_population(root.get_section("population"), scenario.rules, traffic.population);
   for (const Section& entry : root.get_sections("attack")) {
     traffic.attacks.push_back(read_attack(entry, traffic.population.server_count, scenario.rules));

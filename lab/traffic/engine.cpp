@@ -84,7 +84,7 @@ void Engine::begin_timeline() {
   implementation_->monitor.take_sample();
   const Instant now = read_clock();
   site.checker.update_history([&](History& history) { history.timeline_begin = now; });
-  site.router.schedule_reseeding(now);
+  site.router.schedule_route_changes(now);
   site.timeline_begin = now;
   site.stage = Stage::kTimeline;
 }

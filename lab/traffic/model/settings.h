@@ -47,11 +47,18 @@ using ServerRange = IndexRange;
 
 enum class Hashing : uint8_t { kModulo, kResilient };
 
+/// A change of the Internet's routes, which sends a random part of the flows to another site.
+struct SiteMove {
+  Duration start{};
+  double fraction = 1;
+};
+
 struct RouterSettings {
   Hashing hashing = Hashing::kResilient;
   std::vector<double> weights;         ///< Per filter in cluster order; a missing weight is 1.
   std::vector<Duration> reseed_times;  ///< Each moves nearly every flow to another filter.
   Duration convergence_time{};  ///< From a BFD change to the route change. Detection is the cluster's BFD timing.
+  std::vector<SiteMove> site_moves;
 };
 
 /// kTcp is the three-way handshake, kUdp a generic exchange, and kUdpEcho a game whose client echoes a server token.

@@ -28,7 +28,8 @@ void Uplink::connect_to_nodes() {
       continue;
     }
     const size_t port_count = std::clamp<size_t>(size_t{32} * (node.worker_count - 1), 1, port_count_max);
-    senders_[node.id] = std::make_unique<NodeSender>(cluster.routers.front().address, node.packet_address, port_count);
+    senders_[node.id] =
+        std::make_unique<NodeSender>(get_router(cluster, node).address, node.packet_address, port_count);
   }
 }
 

@@ -8,29 +8,35 @@ Router::Router(const TrafficSettings& settings, const ClusterConfig& cluster, Ch
     : settings_(settings.router),
       checker_(checker),
       builder_(settings.router, cluster),
+      random_(settings.seed),
       routes_(std::make_shared<Routes>(builder_.build_routes({}, mix_bits(settings.seed)))),
       convergence_thread_([this](const std::stop_token& stop) { run_convergence(stop); }),
-      transport_({make_bfd_endpoint(cluster)}, {cluster.bfd_interval, static_cast<uint8_t>(cluster.bfd_multiplier)}) {
+      transport_(make_bfd_endpoints(cluster), {cluster.bfd_interval, static_cast<uint8_t>(cluster.bfd_multiplier)}) {
   checker.update_history([&](History& history) { history.convergence_time = settings_.convergence_time; });
 }
 
-BfdEndpoint Router::make_bfd_endpoint(const ClusterConfig& cluster) {
-  BfdEndpoint endpoint{.local_address = cluster.routers.front().bfd_address};
-  std::vector<NodeId> ids;
-  for (const NodeConfig& node : cluster.nodes) {
-    endpoint.peer_addresses.push_back(node.bfd_ready_address);
-    endpoint.peer_addresses.push_back(node.bfd_usable_address);
-    ids.push_back(node.id);
+std::vector<BfdEndpoint> Router::make_bfd_endpoints(const ClusterConfig& cluster) {
+  std::vector<BfdEndpoint> endpoints;
+  for (const RouterConfig& router : cluster.routers) {
+    BfdEndpoint endpoint{.local_address = router.bfd_address};
+    std::vector<NodeId> ids;
+    for (const NodeConfig& node : cluster.nodes) {
+      if (&get_router(cluster, node) != &router) continue;
+      endpoint.peer_addresses.push_back(node.bfd_ready_address);
+      endpoint.peer_addresses.push_back(node.bfd_usable_address);
+      ids.push_back(node.id);
+    }
+    endpoint.on_session_change = [this, ids](size_t peer_index, bool is_up) {
+      record_session_change(ids[peer_index / 2], peer_index % 2 == 0, is_up);
+    };
+    if (!ids.empty()) endpoints.push_back(std::move(endpoint));
   }
   // A node declares the session down when the router is silent for the detection time, less one interval of phase.
-  endpoint.is_healthy = [this, stall_min = cluster.bfd_interval * std::max(cluster.bfd_multiplier - 1, 1U)] {
+  endpoints.front().is_healthy = [this, stall_min = cluster.bfd_interval * std::max(cluster.bfd_multiplier - 1, 1U)] {
     detect_stall(stall_min);
     return true;
   };
-  endpoint.on_session_change = [this, ids](size_t peer_index, bool is_up) {
-    record_session_change(ids[peer_index / 2], peer_index % 2 == 0, is_up);
-  };
-  return endpoint;
+  return endpoints;
 }
 
 void Router::detect_stall(Duration stall_min) {
@@ -45,8 +51,11 @@ void Router::record_session_change(NodeId node, bool is_ready_session, bool is_u
   schedule_change({read_clock() + settings_.convergence_time, health_});
 }
 
-void Router::schedule_reseeding(Instant timeline_begin) {
+void Router::schedule_route_changes(Instant timeline_begin) {
   for (const Duration time : settings_.reseed_times) schedule_change({timeline_begin + time});
+  for (const SiteMove& move : settings_.site_moves) {
+    schedule_change({.time = timeline_begin + move.start, .moved_fraction = move.fraction});
+  }
 }
 
 void Router::schedule_change(const Change& change) {
@@ -71,9 +80,9 @@ void Router::run_convergence(const std::stop_token& stop) {
 }
 
 void Router::apply_change(const Change& change) {
-  auto routes =
-      std::make_shared<const Routes>(change.health ? builder_.build_routes(*change.health, routes_->seed)
-                                                   : builder_.build_routes(routes_->health, mix_bits(routes_->seed)));
+  if (change.moved_fraction) builder_.move_flows(*change.moved_fraction, random_);
+  const uint64_t seed = change.health || change.moved_fraction ? routes_->seed : mix_bits(routes_->seed);
+  auto routes = std::make_shared<const Routes>(builder_.build_routes(change.health.value_or(routes_->health), seed));
   // The history takes the time at which the change was due, so that a late thread is not the product's fault.
   checker_.update_history([&](History& history) {
     for (size_t node = 0; node < kNodeCountMax; ++node) {

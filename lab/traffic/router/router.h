@@ -12,22 +12,24 @@
 
 namespace seawall::lab {
 
-/// The control plane of the router and of the mirror. It learns health only by BFD, as a real router does.
+/// The control plane of the routers and of the mirror. It learns health only by BFD, as a real router does.
 class Router {
  public:
   Router(const TrafficSettings& settings, const ClusterConfig& cluster, Checker& checker);
 
-  void schedule_reseeding(Instant timeline_begin);
+  /// Schedules the new hash seeds and the moves between sites.
+  void schedule_route_changes(Instant timeline_begin);
   /// Replaces `snapshot` if the routes have changed since it was taken.
   void refresh_snapshot(std::shared_ptr<const Routes>& snapshot) const;
 
  private:
   struct Change {
     Instant time;
-    std::optional<Health> health;  ///< Empty for a new hash seed.
+    std::optional<Health> health;  ///< Empty for a new hash seed or a move.
+    std::optional<double> moved_fraction;
   };
 
-  BfdEndpoint make_bfd_endpoint(const ClusterConfig& cluster);
+  std::vector<BfdEndpoint> make_bfd_endpoints(const ClusterConfig& cluster);
   void record_session_change(NodeId node, bool is_ready_session, bool is_up);
   void detect_stall(Duration stall_min);
   void schedule_change(const Change& change);
@@ -36,7 +38,8 @@ class Router {
 
   const RouterSettings& settings_;
   Checker& checker_;
-  const RouteBuilder builder_;
+  RouteBuilder builder_;  ///< Belongs to the convergence thread.
+  Random random_;         ///< Likewise.
 
   Health health_;           ///< Belongs to the BFD thread.
   Instant last_bfd_run_{};  ///< Likewise.

@@ -1,6 +1,9 @@
 #include "lab/traffic/router/routes.h"
 
 #include <cmath>
+#include <map>
+
+#include "base/error.h"
 
 namespace seawall::lab {
 namespace {
@@ -12,8 +15,17 @@ NodeSet select_used(const NodeSet& candidates, const Health& health) {
 
 }  // namespace
 
+const RouterConfig& get_router(const ClusterConfig& cluster, const NodeConfig& node) {
+  const auto router = std::ranges::find(cluster.routers, node.site, &RouterConfig::site);
+  if (router == cluster.routers.end()) throw Error("cluster.toml lists no router at the site of {}", node.name);
+  return *router;
+}
+
 RouteBuilder::RouteBuilder(const RouterSettings& settings, const ClusterConfig& cluster) : hashing_(settings.hashing) {
+  std::map<std::string, size_t> site_indexes;
   for (const NodeConfig& node : cluster.nodes) {
+    node_sites_[node.id] = site_indexes.try_emplace(node.site, site_indexes.size()).first->second;
+    site_count_ = site_indexes.size();
     if (node.role == Role::kTracker) {
       trackers_.set(node.id);
       continue;
@@ -31,7 +43,16 @@ RouteBuilder::RouteBuilder(const RouterSettings& settings, const ClusterConfig& 
     if (node.role == Role::kFilter) complete.filters.push_back(node.id);
   }
   assign_modulo(complete);
-  for (size_t bucket = 0; bucket < Routes::kBucketCount; ++bucket) costs_[complete.buckets[bucket]][bucket] = 0;
+  for (size_t bucket = 0; bucket < Routes::kBucketCount; ++bucket) {
+    costs_[complete.buckets[bucket]][bucket] = 0;
+    bucket_sites_.push_back(node_sites_[complete.buckets[bucket]]);
+  }
+}
+
+void RouteBuilder::move_flows(double fraction, Random& random) {
+  for (size_t& site : bucket_sites_) {
+    if (random.draw_chance(fraction)) site = (site + 1 + random.draw_below(site_count_ - 1)) % site_count_;
+  }
 }
 
 Routes RouteBuilder::build_routes(const Health& health, uint64_t seed) const {
@@ -39,6 +60,7 @@ Routes RouteBuilder::build_routes(const Health& health, uint64_t seed) const {
   for (NodeId node = 0; node < kNodeCountMax; ++node) {
     if (routes.used[node]) (filters_[node] ? routes.filters : routes.trackers).push_back(node);
   }
+  assign_trackers(routes);
   if (routes.filters.empty()) {
     routes.buckets.fill(kNoRoute);
   } else if (hashing_ == Hashing::kModulo) {
@@ -64,7 +86,20 @@ void RouteBuilder::assign_modulo(Routes& routes) const {
 
 void RouteBuilder::assign_resilient(Routes& routes) const {
   for (size_t bucket = 0; bucket < Routes::kBucketCount; ++bucket) {
-    routes.buckets[bucket] = std::ranges::min(routes.filters, {}, [&](NodeId node) { return costs_[node][bucket]; });
+    routes.buckets[bucket] = std::ranges::min(routes.filters, {}, [&](NodeId node) {
+      return std::pair(node_sites_[node] != bucket_sites_[bucket], costs_[node][bucket]);
+    });
+  }
+}
+
+void RouteBuilder::assign_trackers(Routes& routes) const {
+  routes.site_trackers.resize(site_count_);
+  for (size_t site = 0; site < site_count_; ++site) {
+    std::vector<NodeId>& trackers = routes.site_trackers[site];
+    for (size_t offset = 0; offset < site_count_ && trackers.empty(); ++offset) {
+      std::ranges::copy_if(routes.trackers, std::back_inserter(trackers),
+                           [&](NodeId node) { return node_sites_[node] == (site + offset) % site_count_; });
+    }
   }
 }
 

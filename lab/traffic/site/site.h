@@ -111,7 +111,7 @@ struct ShardContext {
   void count(Counter counter, uint64_t amount = 1) { statistics.counters[counter] += amount; }
   NodeId select_tracker(const Flow& flow, Direction direction) const {
     const bool is_split = settings.mirror.splits_directions && direction == Direction::kOutbound;
-    return routes->select_tracker(flow.secret >> (is_split ? 24 : 8));
+    return routes->select_tracker(flow.server, flow.secret >> (is_split ? 24 : 8));
   }
   NodeId draw_used_filter() {
     return routes->filters.empty() ? kNoRoute : routes->filters[random.draw_below(routes->filters.size())];

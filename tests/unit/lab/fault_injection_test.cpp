@@ -167,5 +167,30 @@ TEST_F(FaultInjectionTest, CutLinkHoldsConnectionsAndDropsSummaries) {
   EXPECT_TRUE(is_readable(summary.descriptor, 60s));
 }
 
+TEST_F(FaultInjectionTest, LinkBetweenSitesDelaysConnectionsAndSummaries) {
+  constexpr uint32_t kRelayAddress = 0x7f00'0401;
+  const BoundSocket peer(SOCK_STREAM);
+  const BoundSocket summary(SOCK_DGRAM);
+  LinkCondition outbound{.base_delay = 200ms};
+  LinkCondition inbound{.base_delay = 200ms};
+  LinkProxy proxy;
+  control_
+      .add_route({.role = Role::kTracker, .peer_address = peer.endpoint, .summary_address = summary.endpoint},
+                 proxy.add_listener(peer.endpoint.port, outbound, inbound))
+      .summary_relay_address = kRelayAddress;
+  proxy.add_datagram_relay(kRelayAddress, summary.endpoint.port, outbound.base_delay);
+  const std::chrono::duration<double> send_time(
+      std::stod(run_python(fmt::format("import time\nprint(time.monotonic())\n"
+                                       "socket.socket(type=socket.SOCK_DGRAM).sendto(b'x', ('127.0.0.1', {}))\n"
+                                       "socket.create_connection(('127.0.0.1', {})).send(b'x')",
+                                       summary.endpoint.port, peer.endpoint.port))));
+  ASSERT_TRUE(is_readable(summary.descriptor, 60s));
+  EXPECT_GE(std::chrono::steady_clock::now().time_since_epoch() - send_time, 200ms);
+  ASSERT_TRUE(is_readable(peer.descriptor, 60s));
+  ASSERT_TRUE(is_readable(FileDescriptor(accept(peer.descriptor.get(), nullptr, nullptr)), 60s));
+  EXPECT_GE(std::chrono::steady_clock::now().time_since_epoch() - send_time, 600ms);
+  EXPECT_EQ(outbound.delayed_count, 0);
+}
+
 }  // namespace
 }  // namespace seawall::lab

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "lab/scenario/site_layout.h"
+
 namespace seawall::lab {
 namespace {
 
@@ -49,6 +51,42 @@ TEST(RoutesTest, SharesFollowWeights) {
     EXPECT_NEAR(get_share(routes, 3), 0.625, 0.03);
     EXPECT_NEAR(get_share(routes, 6), 0.125, 0.03);
   }
+}
+
+/// Site `id % 3` has node `id`: a tracker and two filters each.
+RouteBuilder make_three_site_builder() {
+  ClusterConfig cluster = make_loopback_cluster(3, 6, 20'000);
+  SiteLayout{{"a", "b", "c"}}.assign_sites(cluster);
+  return {{}, cluster};
+}
+
+double get_moved_fraction(const Routes& before, const Routes& after) {
+  double count = 0;
+  for (size_t bucket = 0; bucket < Routes::kBucketCount; ++bucket) {
+    count += before.buckets[bucket] % 3 != after.buckets[bucket] % 3 ? 1 : 0;
+  }
+  return count / Routes::kBucketCount;
+}
+
+TEST(RoutesTest, FlowsLeaveASiteOnlyWhenItHasNoReadyFilter) {
+  const RouteBuilder builder = make_three_site_builder();
+  const Routes complete = builder.build_routes({0x1ff, 0x1ff}, 1);
+  EXPECT_EQ(get_moved_fraction(complete, builder.build_routes({0b111'110'111, 0x1ff}, 1)), 0);
+  EXPECT_NEAR(get_moved_fraction(complete, builder.build_routes({0b110'110'111, 0x1ff}, 1)), 1.0 / 3, 0.001);
+}
+
+TEST(RoutesTest, AMoveSendsItsFractionToOtherSites) {
+  RouteBuilder builder = make_three_site_builder();
+  const Routes before = builder.build_routes({0x1ff, 0x1ff}, 1);
+  Random random(1);
+  builder.move_flows(0.5, random);
+  EXPECT_NEAR(get_moved_fraction(before, builder.build_routes({0x1ff, 0x1ff}, 1)), 0.5, 0.03);
+}
+
+TEST(RoutesTest, AServerIsMirroredAtItsSiteWhileThatHasAReadyTracker) {
+  const RouteBuilder builder = make_three_site_builder();
+  EXPECT_EQ(builder.build_routes({0x1ff, 0x1ff}, 1).select_tracker(4, 0), 1);
+  EXPECT_EQ(builder.build_routes({0b111'111'101, 0x1ff}, 1).select_tracker(4, 0), 2);
 }
 
 }  // namespace

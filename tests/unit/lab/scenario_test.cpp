@@ -66,6 +66,29 @@ TEST(ScenarioTest, EachServerIsCheckedAgainstItsOwnTierAndOnlyStatedLimitsAreWri
   EXPECT_EQ(scenario.rules.tiers.at(0).limit_lines, "flows_per_second = 5000\n");
 }
 
+constexpr const char* kTwoSites = "[[site]]\nname = \"a\"\n[[site]]\nname = \"b\"\nround_trip = { a = \"30ms\" }\n";
+
+TEST(ScenarioTest, SitesHaveRoundTripsAndSelectTheirNodes) {
+  const Scenario scenario = parse(std::string(kTwoSites) + "[[fault]]\nkind = \"partition\"\nnodes = \"b\"\n");
+  ClusterConfig cluster = make_loopback_cluster(3, 2, 20'000);
+  scenario.cluster.sites.assign_sites(cluster);
+  validate_cluster_config(cluster);
+  EXPECT_EQ(scenario.cluster.sites.get_round_trip(cluster.nodes[1], cluster.nodes[0]), 30ms);
+  EXPECT_EQ(scenario.cluster.sites.get_round_trip(cluster.nodes[2], cluster.nodes[0]), 0ms);
+  EXPECT_FALSE(scenario.impairs_local_links());
+  std::mt19937_64 random;  // NOLINT(cert-msc32-c,cert-msc51-cpp): nothing is drawn.
+  EXPECT_THAT(select_nodes(scenario.faults[0].nodes, cluster.nodes, 0, random), ElementsAre(1, 4));
+  EXPECT_THAT(select_nodes(std::vector<std::string>{"primary-site"}, cluster.nodes, 2, random), ElementsAre(0, 2, 3));
+}
+
+TEST(ScenarioTest, RefusesIncompleteOrAmbiguousSites) {
+  EXPECT_THAT(get_error(std::string(kTwoSites) + "[[site]]\nname = \"c\"\nround_trip = { a = \"1ms\" }\n"),
+              HasSubstr("site.toml:12"));
+  EXPECT_THAT(get_error(std::string(kTwoSites) + "[[site]]\nname = \"A\"\n"), HasSubstr("another site has this name"));
+  EXPECT_THAT(get_error("[[site]]\nname = \"all\"\n"), HasSubstr("selects other nodes"));
+  EXPECT_THAT(get_error("[[router.move]]\nat = \"1s\"\n"), HasSubstr("only between sites"));
+}
+
 TEST(ScenarioTest, TheInitTemplateTakesNoLimits) {
   EXPECT_EQ(parse("[rules]\ntemplate = \"init\"\n").rules.default_limits, rules::ServerLimits{});
   EXPECT_THROW(parse("[rules]\ntemplate = \"init\"\n[rules.limits]\nflows_per_second = 5\n"), Error);
