@@ -27,6 +27,17 @@ recovers today. But a single image is also what the site sees first when volumes
 cases differ only in their past, so a voter records that it has heard all voters without data, and reports it. The site then needs a
 second voter or the operator. Without that record, the simulator lost sessions within 315 seeds; without any rule, within 79.
 
+That record was in memory, so three of 10,000 seeds lost sessions after the empty voters had restarted. Storing it would still start
+a site from an outdated image that is there from the beginning. It was replaced by evidence: each filter stores the version of its
+last insert, once a second, and a single image starts the site only if it has what most filters name. That costs a filter one small
+synced write per second with new sessions. After a power loss that also takes two voters' disks, a filter's record may be a moment ahead of the
+image, and the site then waits for `cluster recover`.
+
+Disks from before an added node recovered without it, because its messages were those of a removed node. Table versions tell the two apart: a
+removed node is behind the roster that removed it. Waiting for every node of `cluster.toml` had been rejected because the file may list
+removed nodes, but the stored roster already records the addresses that it has superseded. What remains is a rollback of whole machines,
+`cluster.toml` included, while the added node is off or cut off: no node then has any input that differs from a power loss.
+
 Two voters with rules but no image start an empty table, because the rules prove the history. The first version also did so while a
 filter with the only table was cut off, and without a hold; the simulator found an early expiry in seed 21103.
 

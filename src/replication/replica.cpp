@@ -67,18 +67,10 @@ void Replica::on_message(NodeId source, Channel channel, ByteView message, Insta
   Core& core = parts_->core;
   (channel == Channel::kLive ? core.counters.live_bytes_received : core.counters.bulk_bytes_received) += message.size();
   if (source == core.peers.get_local_id() || source >= kNodeCountMax) return;
-  if (core.peers.is_listed(source)) return parts_->receive(source, message);
-  Instant& notice_time = parts_->removal_notice_times.try_emplace(source, kNever).first->second;
-  if (core.clock.is_recent(notice_time, kPeerTimeout)) return;
-  notice_time = core.clock.get_now();
-  if (SharedBytes notice = encode_removal_notice()) core.outbox.send_encoded(source, Channel::kLive, std::move(notice));
+  parts_->receive(source, message);
 }
 
-SharedBytes Replica::encode_removal_notice() const {
-  const Store& store = parts_->core.store;
-  const bool has_replicated_roster = store.is_verified() && store.get_state().roster == get_roster();
-  return has_replicated_roster ? encode_message(RemovalNotice{store.get_applied()}) : nullptr;
-}
+SharedBytes Replica::encode_removal_notice() const { return parts_->roster_discovery.encode_removal_notice(); }
 
 void Replica::on_disconnected(NodeId peer, Instant now) {
   parts_->advance_to(now);
@@ -180,7 +172,8 @@ void Replica::force_recovery(RequestId request, Instant now) {
     return core.environment.complete_request(
         request, {RequestOutcome::kRefused, "the cluster has a working primary and needs no recovery"});
   }
-  if (core.local.awaits_data && core.local.assess_reachable_data() == SiteData::kAbsent) {
+  const NodeCounts reachable = core.peers.count_nodes([&](NodeId node) { return core.peers.is_reachable(node); });
+  if (core.peers.get_quorums().has_all_voters(reachable) && core.local.assess_reachable_data() == SiteData::kAbsent) {
     return core.environment.complete_request(
         request, {RequestOutcome::kRefused, "no voter has a table to recover; " + std::string(kAbsentDataAdvice)});
   }

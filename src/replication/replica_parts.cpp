@@ -46,6 +46,7 @@ void Replica::Parts::receive(NodeId source, ByteView encoded) {
 }
 
 void Replica::Parts::dispatch(NodeId source, const Message& message, ByteView encoded) {
+  if (!core.peers.is_listed(source)) return roster_discovery.handle_unlisted_message(source, message);
   const bool extends_log = std::holds_alternative<Batch>(message) || std::holds_alternative<Prepare>(message);
   if (extends_log && core.local.lacks_capacity()) return;
   const auto as_primary = [this](const auto& action) {
@@ -82,6 +83,8 @@ void Replica::Parts::dispatch(NodeId source, const Message& message, ByteView en
           [&](const Request& request) { as_primary([&](Primary& role) { role.handle_request(source, request); }); },
           [&](const Response& response) { request_client.handle_response(source, response); },
           [&](const RemovalNotice& notice) { core.view.handle_removal(notice.version); },
+          [&](const RosterRequest&) { roster_discovery.handle_request(source); },
+          [&](const RosterResponse&) {},  // An earlier response has already listed `source`.
       },
       message);
 }
@@ -106,6 +109,7 @@ void Replica::Parts::advance_protocols() {
   scanner.scan_table(primary && primary->has_backlog());
   snapshot_loader.request_snapshot_parts();
   core.view.update_roster();
+  roster_discovery.update_unlisted_nodes();
   view_change_responder.update_intact_state();
   find_primary_role();
   if (const std::optional<ViewPlan> plan = view_change_initiator.advance_view_change())

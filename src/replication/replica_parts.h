@@ -21,6 +21,7 @@
 #include "replication/sessions/observer.h"
 #include "replication/sessions/restart_monitor.h"
 #include "replication/unready_diagnosis.h"
+#include "replication/views/roster_discovery.h"
 #include "replication/views/view_change_initiator.h"
 #include "replication/views/view_change_responder.h"
 
@@ -45,6 +46,7 @@ struct Replica::Parts {
   Poller poller{core, stream_server, subscriber};
   MirrorMonitor mirror_monitor{core};
   HealthMonitor health{core, mirror_monitor};
+  RosterDiscovery roster_discovery{core};
   ViewChangeResponder view_change_responder{core};
   ViewChangeInitiator view_change_initiator{core, subscriber, snapshot_loader};
   RuleLibrary rule_library{core};
@@ -60,8 +62,6 @@ struct Replica::Parts {
   std::optional<Primary> primary;
 
   CheckpointEncoder checkpoint_encoder{core};
-  /// When each unlisted node was last sent a RemovalNotice.
-  std::map<NodeId, Instant> removal_notice_times;
   bool is_started = false;
   bool is_under_pressure = false;
   std::vector<RequestId> recovery_requests;

@@ -75,9 +75,8 @@ void UnreadyDiagnosis::report_lasting_wait() {
 std::string UnreadyDiagnosis::describe_missing_data() const {
   const SiteData data = local_.assess_reachable_data();
   const auto is_reachable = [this](NodeId node) { return peers_.is_reachable(node); };
-  if (data == SiteData::kSufficient || view_.find_leader() ||
-      !Quorums::is_voter_quorum(peers_.count_nodes(is_reachable)))
-    return {};
+  if (view_.find_leader() || !Quorums::is_voter_quorum(peers_.count_nodes(is_reachable))) return {};
+  if (data == SiteData::kSufficient) return describe_unlisted_nodes();
   const auto is_empty_voter = [&](NodeId node) {
     return peers_.is_voter(node) && is_reachable(node) && !peers_.get_peer(node).summary.has_data();
   };
@@ -89,6 +88,18 @@ std::string UnreadyDiagnosis::describe_missing_data() const {
                            ? std::string(kAbsentDataAdvice)
                            : "start another voter with its data directory, or run `seawall cluster recover` to go on "
                              "with the remaining data"});
+}
+
+std::string UnreadyDiagnosis::describe_unlisted_nodes() const {
+  std::vector<size_t> ids;
+  for (size_t id = 0; id < kNodeCountMax; ++id) {
+    if (local_.unlisted_nodes.test(id)) ids.push_back(id);
+  }
+  if (ids.empty()) return {};
+  return fmt::format(
+      "the stored roster lacks node id {}, which may have newer data; start it, or run `seawall cluster recover` to go "
+      "on without it",
+      fmt::join(ids, ", "));
 }
 
 std::string UnreadyDiagnosis::describe_transfer() const {

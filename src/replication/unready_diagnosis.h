@@ -25,6 +25,7 @@ class UnreadyDiagnosis {
   [[nodiscard]] std::string describe_voters() const;
   /// Returns an empty string unless the site waits for data directories or a bootstrap.
   [[nodiscard]] std::string describe_missing_data() const;
+  [[nodiscard]] std::string describe_unlisted_nodes() const;
   [[nodiscard]] std::string describe_transfer() const;
   [[nodiscard]] std::string describe_missing_quorum() const;
   [[nodiscard]] std::string describe_rules() const;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/image_store.h"
+#include "storage/last_insert_store.h"
 #include "storage/roster_store.h"
 #include "storage/rule_store.h"
 
@@ -10,6 +11,7 @@ namespace seawall::storage {
 inline void require_own_files(FileSystem& file_system, uint64_t cluster_id) {
   const DataDirectory probe(file_system, cluster_id, [](const std::string& /*problem*/) {});
   std::ignore = load_roster(probe);
+  std::ignore = load_last_insert(probe);
   std::ignore = RuleStore(probe).load_rules();
   read_image(probe, [](ByteView /*record*/) { return false; });
 }

@@ -13,7 +13,7 @@ namespace seawall::storage {
 inline constexpr uint32_t kDiskFormatVersion = 1;
 inline constexpr size_t kRecordSizeMax = size_t{512} << 20;
 
-enum class FileKind : uint32_t { kRules = 1, kRoster = 2, kImage = 3, kHistory = 4, kHints = 6 };
+enum class FileKind : uint32_t { kRules = 1, kRoster = 2, kImage = 3, kHistory = 4, kHints = 6, kLastInsert = 7 };
 
 /// An intact file of another cluster or format version. The node must not start, or it would overwrite the file.
 class ForeignFileError : public Error {

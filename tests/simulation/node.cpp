@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "session/slot.h"
+#include "storage/last_insert_store.h"
 #include "storage/roster_store.h"
 #include "tests/simulation/rule_content.h"
 #include "tests/simulation/world.h"
@@ -55,15 +56,19 @@ void Node::start_process() {
 replication::ReplicaOptions Node::make_replica_options(const NodeDisk::Stores& stores) const {
   const Scenario& scenario = world_.scenario;
   const std::optional<replication::Roster> stored_roster = storage::load_roster(stores.directory);
+  const replication::Roster roster =
+      stored_roster && stored_roster->find_node(id_) != nullptr ? *stored_roster : world_.make_roster();
   return {
       .id = id_,
-      .roster = stored_roster && stored_roster->find_node(id_) != nullptr ? *stored_roster : world_.make_roster(),
+      .roster = roster,
       .max_sessions = world_.scenario.get_max_sessions(),
       .ring_bytes_max = scenario.ring_bytes,
       .chunk_bytes = scenario.chunk_bytes,
       .image_log_bytes_min = scenario.image_log_bytes,
       .first_tick = scenario.first_tick,
       .stored_rules = stores.rules.load_rules(),
+      .stored_last_insert = storage::load_last_insert(stores.directory),
+      .unlisted_nodes = world_.make_roster().get_nodes() & ~roster.get_nodes(),
       .initial_rules =
           replication::RuleSet{
               .id = {.version = 1},
@@ -194,6 +199,7 @@ void Node::record_session_failure(Health health) {
 
 void Node::record_session_state(size_t router, Health health) {
   if (process_) process_->session_healths.at(router) = health;
+  if (health != Health::kReady) unaware_routers_[router] = false;
 }
 
 void Node::pause_process(Duration end, bool stops_clock) {
@@ -201,6 +207,8 @@ void Node::pause_process(Duration end, bool stops_clock) {
   if (!stops_clock || end <= clock_stopped_until_) return;
   if (world_.get_time() >= clock_stopped_until_) {
     is_clock_stop_noticed_ = false;
+    for (size_t router = 0; router < kRouterCapacity; ++router)
+      unaware_routers_[router] = process_ && process_->session_healths.at(router) == Health::kReady;
     clock_stop_start_ = world_.get_time();
   }
   clock_offset_ -= end - std::max(world_.get_time(), clock_stopped_until_);
@@ -250,7 +258,9 @@ bool Node::is_loading() const {
          world_.get_reachable_time(*this, world_.nodes.at(process_->donor)) > request_time;
 }
 
-bool Node::has_unnoticed_clock_stop() const { return !is_clock_stop_noticed_ && has_recent_clock_stop(); }
+bool Node::has_unnoticed_clock_stop() const {
+  return (!is_clock_stop_noticed_ || unaware_routers_.any()) && has_recent_clock_stop();
+}
 
 bool Node::has_recent_clock_stop() const {
   // The ready lease on the slowest clock, and the router's reaction to its end.

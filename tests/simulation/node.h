@@ -151,6 +151,7 @@ class Node final : private replication::Environment {
   void activate_rules(const replication::RuleSet& rule_set) override;
   void release_rules(const replication::RuleSetId& /*id*/) override {}
   void append_to_image(replication::ImageId image, replication::SharedBytes record) override;
+  void store_last_insert(const replication::Version& version) override { disk.unsynced_last_insert = version; }
   void commit_image(replication::ImageId image) override;
   void close_image(replication::ImageId image) override;
   [[nodiscard]] size_t get_disk_queued_bytes() const override { return disk.get_queued_bytes(); }
@@ -175,6 +176,8 @@ class Node final : private replication::Environment {
   Duration paused_until_{};
   Duration clock_stop_start_{};
   Duration clock_stopped_until_ = -kForever;
+  /// The routers whose `ready` session has lasted since the start of the last clock stop.
+  RouterMask unaware_routers_;
   bool is_clock_stop_noticed_ = false;
   /// The local clock reads (max(now, clock_stopped_until_) + clock_offset_) times its rate.
   Duration clock_offset_{};

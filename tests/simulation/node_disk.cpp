@@ -25,6 +25,7 @@ void NodeDisk::close_stores() {
   stores_.reset();
   queue_.clear();
   queued_bytes_ = 0;
+  unsynced_last_insert.reset();
 }
 
 void NodeDisk::enqueue_write(size_t size, std::function<void(Stores&)> write) {
@@ -35,6 +36,11 @@ void NodeDisk::enqueue_write(size_t size, std::function<void(Stores&)> write) {
 void NodeDisk::run_step(Duration now) {
   if (now < stalled_until || (queue_.empty() && now < next_sync_time_)) return;
   files_.remaining_write_count = now < full_until ? 0 : MemoryFileSystem::kUnlimitedWrites;
+  if (now >= next_sync_time_ && unsynced_last_insert) {
+    enqueue_write(0, [version = *std::exchange(unsynced_last_insert, std::nullopt)](Stores& stores) {
+      storage::store_last_insert(stores.directory, version);
+    });
+  }
   for (const auto& write : queue_) {
     try {
       write(*stores_);

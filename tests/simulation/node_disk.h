@@ -47,6 +47,8 @@ class NodeDisk {
   [[nodiscard]] uint64_t read_rule_version() const;
 
   MemoryFileSystem foreign_files;
+  /// The next sync writes it.
+  std::optional<replication::Version> unsynced_last_insert;
   Duration full_until{};
   Duration stalled_until{};
 

@@ -19,7 +19,7 @@ void Node::send(NodeId target, replication::Channel channel, replication::Shared
     process_->snapshot_request_time = world_.get_time();
     process_->donor = target;
   }
-  if (!knows_peer(target) || target >= world_.nodes.size() || !world_.nodes[target].knows_peer(id_)) return;
+  if (target >= world_.nodes.size() || !world_.nodes[target].is_alive()) return;
   world_.network.send_message(id_, target, channel, std::move(message), world_.get_time());
 }
 

@@ -258,6 +258,48 @@ def test_the_only_remaining_volume_starts_the_site_by_command(
     assert get_server_addresses(site) == [BACKUP_SERVER]
 
 
+def test_an_outdated_volume_starts_no_site_and_a_complete_one_does(
+    site: LocalCluster, nodes: NodeProcesses, tmp_path: Path
+) -> None:
+    data = site.directory / "data"
+    site.stop()
+    outdated_volume = shutil.copytree(data / "tracker-1", tmp_path / "outdated")
+    import_sessions(site.start(), tmp_path, server_port=50000)
+    site.stop()
+    complete_volume = (data / "tracker-1").rename(tmp_path / "complete")
+    outdated_volume.rename(data / "tracker-1")
+    for name in TRACKERS[1:]:
+        shutil.rmtree(data / name)
+    nodes.start_nodes(TRACKERS + FILTERS)
+    wait_for_advice(site, "seawall cluster recover")
+
+    nodes.kill_nodes(["tracker-1"])
+    shutil.rmtree(data / "tracker-1")
+    complete_volume.rename(data / "tracker-1")
+    nodes.start_nodes(["tracker-1"])
+    site.wait_until_ready()
+    assert {node["session_count"] for node in site.get_nodes().values()} == {50}
+
+
+def test_old_disks_recover_from_a_voter_that_was_added_later(
+    create_cluster: Callable[..., LocalCluster], tmp_path: Path
+) -> None:
+    site = create_cluster("--trackers", 2, "--filters", 1).start()
+    site.stop()
+    earlier_data = shutil.copytree(site.directory / "data", tmp_path / "earlier")
+    site.start().run("cluster", "add", "tracker-3", "--role", "tracker")
+    site.wait_until_ready()
+    change_rules(site, "add-server", NEW_SERVER, "udp/1")
+    import_sessions(site, tmp_path, server_port=50000)
+    site.stop()
+    for name in ("tracker-1", "tracker-2", "filter-1"):
+        shutil.rmtree(site.directory / "data" / name)
+        (earlier_data / name).rename(site.directory / "data" / name)
+    site.start()
+    assert [node["session_count"] for node in site.get_nodes().values()] == [50] * 4
+    assert get_server_addresses(site) == [NEW_SERVER]
+
+
 def recover_from_earlier_disks(nodes: NodeProcesses, earlier_data: Path, absent_name: str) -> None:
     """Gives up the changes since `earlier_data` was copied, which only the stopped node `absent_name` keeps."""
     nodes.site.stop()

@@ -10,6 +10,7 @@
 #include "io/disk/disk_file_system.h"
 #include "io/disk/disk_image_writer.h"
 #include "io/thread/thread_priority.h"
+#include "storage/last_insert_store.h"
 #include "storage/ownership_check.h"
 
 namespace seawall {
@@ -57,6 +58,17 @@ struct DiskStore::Parts {
       unstored_roster.reset();
   }
 
+  void post_last_insert() {
+    if (!unposted_last_insert) return;
+    is_last_insert_queued = true;
+    boost::asio::post(file_thread, [this, version = *std::exchange(unposted_last_insert, std::nullopt)] {
+      try_write([&] { storage::store_last_insert(directory, version); });
+      is_last_insert_queued = false;
+    });
+  }
+
+  std::optional<replication::Version> unposted_last_insert;
+  std::atomic<bool> is_last_insert_queued = false;
   std::optional<replication::Roster> unstored_roster;  ///< Only file_thread uses this member and the next.
   storage::RetiredAddresses retired_addresses;
   Instant maintenance_deadline = Instant::min();
@@ -78,13 +90,18 @@ DiskStore::DiskStore(const std::filesystem::path& directory, uint64_t cluster_id
   parts_->directory.remove_partial_files();
 }
 
-DiskStore::~DiskStore() { parts_->file_thread.join(); }
+DiskStore::~DiskStore() {
+  parts_->post_last_insert();
+  parts_->file_thread.join();
+}
 
 std::optional<replication::RuleSet> DiskStore::load_rules() const { return parts_->rule_store.load_rules(); }
 
 std::optional<replication::Roster> DiskStore::load_roster(storage::RetiredAddresses* retired_addresses) const {
   return storage::load_roster(parts_->directory, retired_addresses);
 }
+
+replication::Version DiskStore::load_last_insert() const { return storage::load_last_insert(parts_->directory); }
 
 bool DiskStore::read_image(const std::function<bool(ByteView)>& restore_record) const {
   return storage::read_image(parts_->directory, restore_record);
@@ -120,6 +137,8 @@ void DiskStore::store_roster(const replication::Roster& roster, const storage::R
   });
 }
 
+void DiskStore::store_last_insert(const replication::Version& version) { parts_->unposted_last_insert = version; }
+
 void DiskStore::append_to_image(replication::ImageId image, replication::SharedBytes record) {
   parts_->image_writer.append_to_image(image, std::move(record));
 }
@@ -134,6 +153,7 @@ void DiskStore::run_maintenance(Instant now) {
   if (now < parts_->maintenance_deadline) return;
   parts_->maintenance_deadline = now + kMaintenanceInterval;
   boost::asio::post(parts_->file_thread, [this] { parts_->write_roster(); });
+  if (!parts_->is_last_insert_queued) parts_->post_last_insert();
   const uint64_t sync_count = parts_->image_writer.get_sync_count();
   if (std::exchange(parts_->last_sync_count, sync_count) != sync_count) parts_->unsynced_interval_count = 0;
   if (++parts_->unsynced_interval_count % kStalledIntervalCount != 0) return;

@@ -27,6 +27,7 @@ class DiskStore {
   [[nodiscard]] std::optional<replication::RuleSet> load_rules() const;
   [[nodiscard]] std::optional<replication::Roster> load_roster(
       storage::RetiredAddresses* retired_addresses = nullptr) const;
+  [[nodiscard]] replication::Version load_last_insert() const;
   /// Passes the committed image's records to `restore_record` (Replica::restore_record) until it returns false.
   /// Returns false after an I/O error.
   bool read_image(const std::function<bool(ByteView)>& restore_record) const;
@@ -41,6 +42,8 @@ class DiskStore {
   void post_write(std::function<void()> write);
   /// run_maintenance repeats a failed write.
   void store_roster(const replication::Roster& roster, const storage::RetiredAddresses& retired_addresses = {});
+  /// run_maintenance and the destructor write the latest `version`.
+  void store_last_insert(const replication::Version& version);
   void append_to_image(replication::ImageId image, replication::SharedBytes record);
   void commit_image(replication::ImageId image);
   void close_image(replication::ImageId image);

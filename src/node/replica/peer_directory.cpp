@@ -67,6 +67,13 @@ std::multimap<NodeId, Endpoint> PeerDirectory::list_addresses() const {
   return addresses;
 }
 
+replication::NodeSet PeerDirectory::find_unlisted_nodes() const {
+  replication::NodeSet nodes;
+  for (const NodeConfig& node : configured_nodes_)
+    nodes.set(node.id, find_node(node.id) == nullptr && is_alternative(node));
+  return nodes;
+}
+
 void PeerDirectory::set_roster(const replication::Roster& roster) {
   roster_ = roster;
   for (const NodeConfig& previous : std::exchange(roster_nodes_, decode_roster(roster))) {

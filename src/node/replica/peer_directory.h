@@ -23,6 +23,8 @@ class PeerDirectory {
   [[nodiscard]] const replication::Roster& get_roster() const { return roster_; }
   [[nodiscard]] const storage::RetiredAddresses& get_retired_addresses() const { return retired_addresses_; }
   [[nodiscard]] std::multimap<NodeId, Endpoint> list_addresses() const;
+  /// Returns the nodes of cluster.toml that the roster lacks, unless this node has seen a current roster without them.
+  [[nodiscard]] replication::NodeSet find_unlisted_nodes() const;
   /// Returns the arguments of force_address whose nodes the roster has not moved since.
   [[nodiscard]] const std::map<NodeId, NodeConfig>& get_forced_nodes() const { return forced_nodes_; }
 

@@ -74,6 +74,8 @@ void ReplicaHost::start(Callbacks callbacks) {
   check_voter_flag(state_, disk_);
   replication::ReplicaOptions options = load_replica_options(state_, disk_);
   options.roster = peer_directory_.get_roster();
+  options.unlisted_nodes = peer_directory_.find_unlisted_nodes();
+  options.stored_last_insert = disk_.load_last_insert();
   options.retained_log = state_.get_retained_log();
   const KeyCheck key_check(state_);
   use_roster(options.roster);

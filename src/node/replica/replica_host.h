@@ -78,6 +78,7 @@ class ReplicaHost final : private replication::Environment {
   void append_to_image(ImageId image, SharedBytes record) override { disk_.append_to_image(image, std::move(record)); }
   void commit_image(ImageId image) override { disk_.commit_image(image); }
   void close_image(ImageId image) override { disk_.close_image(image); }
+  void store_last_insert(const replication::Version& version) override { disk_.store_last_insert(version); }
   void report_disk_problem(const std::string& message) override { disk_.report_problem(message); }
   size_t get_disk_queued_bytes() const override { return disk_.get_queued_bytes(); }
   void publish_lease(const replication::Lease& lease) override;

@@ -9,7 +9,8 @@
 namespace seawall::replication {
 
 /// Writes a voter's table and log as a disk image, in the messages of a catch-up. It follows the ring like a
-/// subscriber, so a slow disk falls off the ring and starts a new image instead of delaying a commit.
+/// subscriber, so a slow disk falls off the ring and starts a new image instead of delaying a commit. A filter writes
+/// only the version of its last insert, which shows whether an image is outdated.
 class ImageWriter {
  public:
   explicit ImageWriter(Core& core);

@@ -17,6 +17,7 @@ struct Core {
       : options(std::move(replica_options)), table(session_table), environment(host), clock(now) {
     local.summary.incarnation = environment.draw_token();
     local.bootstrap_deadline = options.bootstrap_deadline;
+    local.stored_last_insert = options.stored_last_insert;
     local.report.max_sessions = options.max_sessions;
   }
 

@@ -18,10 +18,9 @@ Summary LocalState::summarize() const {
   result.last_insert = store_.get_last_insert();
   result.wire_version = kWireFormatVersion;
   result.routing = routing;
-  if (!store_.was_verified() && peers_.is_voter(peers_.get_local_id())) {
-    if (awaits_data) result.start_state = StartState::kAwaitsData;
-    if (clock_.get_now() < bootstrap_deadline) result.start_state = StartState::kMayBootstrap;
-  }
+  const bool may_bootstrap = clock_.get_now() < bootstrap_deadline && peers_.is_voter(peers_.get_local_id());
+  if (!store_.was_verified() && (may_bootstrap || stored_last_insert.is_set()))
+    result.start_state = StartState{may_bootstrap, stored_last_insert};
   if (store_.get_retained_incarnation() != 0 && !store_.is_intact() &&
       summary.disk_rules.version >= store_.get_state().stored_rules.version) {
     result.retained_incarnation = store_.get_retained_incarnation();

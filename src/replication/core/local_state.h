@@ -60,8 +60,10 @@ class LocalState {
   /// The disk has an image that this process could not read to its end.
   bool has_unread_image = false;
   Instant bootstrap_deadline = kNever;
-  /// Written by ViewChangeResponder: see StartState::kAwaitsData.
-  bool awaits_data = false;
+  /// Written by ImageWriter: the version that this filter's disk has, or is about to have.
+  Version stored_last_insert;
+  /// Written by RosterDiscovery: the nodes outside this voter's roster that may have been added after its disk's time.
+  NodeSet unlisted_nodes;
 
  private:
   const Clock& clock_;

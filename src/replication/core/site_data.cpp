@@ -11,21 +11,34 @@ SiteData assess_site_data(const PeerTable& peers, const std::function<const Summ
       return find_summary(node.id) && is_selected(*find_summary(node.id));
     });
   };
+  const auto get_start_state = [](const Summary& summary) { return summary.start_state.value_or(StartState{}); };
   // The first activation consumes the permits of two voters, so no two remain.
   if (has_node([](const Summary& summary) { return summary.was_verified; }) ||
       Quorums::is_voter_quorum(
-          count_nodes([](const Summary& summary) { return summary.start_state == StartState::kMayBootstrap; }))) {
+          count_nodes([&](const Summary& summary) { return get_start_state(summary).may_bootstrap; }))) {
     return SiteData::kSufficient;
   }
   const NodeCounts with_data = count_nodes(std::mem_fn(&Summary::has_data));
   if (Quorums::is_voter_quorum(with_data)) return SiteData::kSufficient;
-  if (!has_node([](const Summary& summary) { return summary.stored.is_set(); })) return SiteData::kAbsent;
-  // Of volumes that return one at a time, the first may be outdated.
-  const bool is_first_to_return =
-      !peers.get_quorums().intersects_every_commit(with_data) &&
-      has_node([](const Summary& summary) { return summary.start_state == StartState::kAwaitsData; });
-  return is_first_to_return || !peers.get_quorums().intersects_every_activation(with_data) ? SiteData::kPartial
-                                                                                           : SiteData::kSufficient;
+
+  Version newest_table;
+  Version last_insert;
+  for (const RosterEntry& node : peers.get_roster().nodes) {
+    const Summary* summary = find_summary(node.id);
+    if (summary == nullptr) continue;
+    newest_table = std::max(newest_table, summary->stored);
+    last_insert = std::max(last_insert, get_start_state(*summary).last_insert);
+  }
+  if (!newest_table.is_set()) return SiteData::kAbsent;
+  // One of three voters may have missed any commit. Only the filters can then prove that its table is not outdated.
+  const Quorums quorums = peers.get_quorums();
+  const NodeCounts witnesses{with_data.voter_count, count_nodes([&](const Summary& summary) {
+                                                      return get_start_state(summary).last_insert.is_set();
+                                                    }).filter_count};
+  const bool has_every_session = quorums.intersects_every_commit(with_data) ||
+                                 (quorums.intersects_every_insert(witnesses) && newest_table >= last_insert);
+  return has_every_session && quorums.intersects_every_activation(with_data) ? SiteData::kSufficient
+                                                                             : SiteData::kPartial;
 }
 
 }  // namespace seawall::replication

@@ -5,15 +5,28 @@ namespace seawall::replication {
 void ViewState::update_roster() {
   const bool has_caught_up = removal_version_ && *removal_version_ <= store_.get_applied();
   if (has_caught_up) removal_version_.reset();
-  if (std::exchange(roster_revision_, store_.get_roster_revision()) == store_.get_roster_revision() && !has_caught_up) {
-    return;
-  }
+  const bool ends_later_roster = store_.is_verified() && std::exchange(has_later_roster_, false);
+  const bool has_changed =
+      std::exchange(roster_revision_, store_.get_roster_revision()) != store_.get_roster_revision();
+  if (!has_changed && !has_caught_up && !ends_later_roster) return;
   const Roster& replicated = store_.get_state().roster;
-  const RosterEntry* entry = replicated.find_node(peers_.get_local_id());
-  if (entry == nullptr && !was_in_replicated_roster_) return;  // The roster predates this node.
+  // The roster predates this node.
+  if (replicated.find_node(peers_.get_local_id()) == nullptr && !was_in_replicated_roster_) return;
   was_in_replicated_roster_ = true;
-  const bool is_same_node = entry != nullptr && entry->kind == local_entry_.kind && entry->name == local_entry_.name;
-  adopt_roster(replicated, is_same_node && !removal_version_);
+  adopt_roster(replicated, has_local_entry(replicated) && !removal_version_);
+}
+
+bool ViewState::has_local_entry(const Roster& roster) const {
+  const RosterEntry* entry = roster.find_node(peers_.get_local_id());
+  return entry != nullptr && entry->kind == local_entry_.kind && entry->name == local_entry_.name;
+}
+
+bool ViewState::try_adopt_later_roster(const Roster& roster) {
+  if (!has_local_entry(roster)) return false;
+  stop_leading();  // Its election has counted the quorums of the earlier roster.
+  has_later_roster_ = true;
+  adopt_roster(roster, /*lists_this_node=*/true);
+  return true;
 }
 
 void ViewState::handle_removal(const Version& version) {

@@ -54,11 +54,14 @@ class ViewState {
   void leave_recovery() { recovery_fence_.reset(); }
   /// Follows the replicated roster. An entry with this node's id but another name or kind does not list this process.
   void update_roster();
+  /// Uses `roster` until this node is verified or its own roster changes. Returns false if it lacks this node.
+  bool try_adopt_later_roster(const Roster& roster);
   /// Counts this node as removed until it has applied `version`, whose roster then decides.
   void handle_removal(const Version& version);
 
  private:
   [[nodiscard]] std::optional<NodeId> find_excluded_voter() const;
+  [[nodiscard]] bool has_local_entry(const Roster& roster) const;
   void adopt_roster(Roster roster, bool lists_this_node);
   void record_fence(const View& view);
 
@@ -76,6 +79,7 @@ class ViewState {
   std::optional<View> recovery_fence_;
   uint64_t roster_revision_ = 0;
   std::optional<Version> removal_version_;
+  bool has_later_roster_ = false;
   bool was_in_replicated_roster_ = false;
 };
 

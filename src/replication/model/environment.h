@@ -112,6 +112,9 @@ class Environment {
   virtual void report_disk_problem(const std::string& /*message*/) {}
   [[nodiscard]] virtual size_t get_disk_queued_bytes() const = 0;
 
+  /// A filter calls it instead, whenever Store::get_last_insert changes. Sync the latest `version` about once a second.
+  virtual void store_last_insert(const Version& /*version*/) {}
+
   // ---- Outputs ----
 
   /// Called whenever the lease changes, which is about every 20 ms. Signal a change of health to routers at once.

@@ -9,7 +9,6 @@ namespace seawall::replication {
 static constexpr Health get_last_value(Health /*tag*/) { return Health::kReady; }
 static constexpr ImageState get_last_value(ImageState /*tag*/) { return ImageState::kCommitted; }
 static constexpr StopKind get_last_value(StopKind /*tag*/) { return StopKind::kUnplanned; }
-static constexpr StartState get_last_value(StartState /*tag*/) { return StartState::kAwaitsData; }
 static constexpr Leadership get_last_value(Leadership /*tag*/) { return Leadership::kPrimary; }
 static constexpr NodeKind get_last_value(NodeKind /*tag*/) { return NodeKind::kFilter; }
 static constexpr RequestOutcome get_last_value(RequestOutcome /*tag*/) { return RequestOutcome::kUnavailable; }
@@ -69,6 +68,8 @@ Message decode_message(ByteView encoded) {
     for (const Record& record : batch->records) validate_record(record);
   } else if (const auto* start = std::get_if<SnapshotStart>(&message)) {
     validate_state(start->state);
+  } else if (const auto* response = std::get_if<RosterResponse>(&message)) {
+    validate_roster(response->roster);
   }
   return message;
 }

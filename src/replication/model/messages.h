@@ -31,10 +31,12 @@ enum class StopKind : uint8_t {
   kUnplanned,  ///< See Replica::start_shutdown.
 };
 
-/// See SiteData.
-enum class StartState : uint8_t {
-  kMayBootstrap,  ///< The voter has an unexpired bootstrap permit.
-  kAwaitsData,    ///< It has none, and has heard all voters without data.
+/// What a node that has not been verified yet knows of the cluster's history, besides its table. See SiteData.
+struct StartState {
+  /// The voter has an unexpired bootstrap permit.
+  bool may_bootstrap = false;
+  /// See ReplicaOptions::stored_last_insert.
+  Version last_insert;
 };
 
 /// What a node says about itself in every poll, reply and election message.
@@ -85,7 +87,7 @@ struct Summary {
   std::optional<StopKind> stop_kind;
   /// The node is a filter whose packets have lately waited for a worker.
   Version3Field<bool> has_backlog;
-  /// Only from a voter that has not been verified yet.
+  /// Absent if it would be empty.
   Version3Field<StartState> start_state;
 
   [[nodiscard]] bool has_data() const { return stored.is_set() || disk_rules.version != 0; }
@@ -180,6 +182,14 @@ struct Reply {
 /// Answers a process that the roster at `version` does not list at its address.
 struct RemovalNotice {
   Version version;
+};
+
+/// Answers the poll of an unlisted node whose table is newer than the sender's. See RosterDiscovery.
+struct RosterRequest {};
+
+struct RosterResponse {
+  Version version;
+  Roster roster;
 };
 
 // ---- Log. A committed batch is sent as a bare Batch. ----
@@ -353,10 +363,10 @@ struct Response {
 };
 
 /// The index of an alternative is its kind on the wire, so new ones go last.
-using Message =
-    std::variant<Poll, Reply, Batch, Prepare, Acknowledge, Submit, SubmitResult, PreVote, PreVoteAnswer, Fence,
-                 FenceAnswer, HandOver, SnapshotRequest, SnapshotStart, SnapshotPart, SnapshotEnd, RuleChunkRequest,
-                 RuleChunk, Request, Response, RemovalNotice, ExtraSessionRequest, ExtraSessionPart>;
+using Message = std::variant<Poll, Reply, Batch, Prepare, Acknowledge, Submit, SubmitResult, PreVote, PreVoteAnswer,
+                             Fence, FenceAnswer, HandOver, SnapshotRequest, SnapshotStart, SnapshotPart, SnapshotEnd,
+                             RuleChunkRequest, RuleChunk, Request, Response, RemovalNotice, ExtraSessionRequest,
+                             ExtraSessionPart, RosterRequest, RosterResponse>;
 
 /// Returns the wire version, the kind and the fields of `message`.
 SharedBytes encode_message(const Message& message);

@@ -39,6 +39,10 @@ struct ReplicaOptions {
   Tick first_tick{1000};
   /// The rule set on this node's disk.
   std::optional<RuleSet> stored_rules;
+  /// The last argument of Environment::store_last_insert that reached this filter's disk.
+  Version stored_last_insert;
+  /// The nodes of the cluster file that this node's stored roster lacks, and that it has not seen being removed.
+  NodeSet unlisted_nodes;
   /// Validated content that this node pushes as the primary of a cluster that has no rule set. Of the id, only the
   /// version is read.
   std::optional<RuleSet> initial_rules;

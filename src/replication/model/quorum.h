@@ -41,6 +41,11 @@ class Quorums {
     return !is_voter_quorum(get_complement(nodes));
   }
 
+  /// Includes a node of every insert quorum.
+  [[nodiscard]] constexpr bool intersects_every_insert(NodeCounts nodes) const {
+    return !is_insert_quorum(get_complement(nodes));
+  }
+
   /// Includes a node of every activation quorum.
   [[nodiscard]] constexpr bool intersects_every_activation(NodeCounts nodes) const {
     return !is_activation_quorum(get_complement(nodes));

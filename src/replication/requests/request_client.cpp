@@ -62,13 +62,17 @@ void RequestClient::complete(uint64_t token, const RequestResult& result) {
 void RequestClient::handle_response(NodeId source, const Response& response) {
   const auto call = std::ranges::find(calls_, response.token, [](const Call& open) { return open.request.token; });
   if (call == calls_.end()) return;
-  // An earlier copy may have been accepted: in a tail that a recovery can revive, or with a token that is now erased.
-  const bool is_uncertain = peers_.get_peer(source).summary.fence != call->first_view ||
-                            clock_.has_elapsed(call->first_send_time, kTokenLifetime);
-  if (response.result.outcome != RequestOutcome::kRefused || !is_uncertain ||
-      std::holds_alternative<request::Drain>(call->request.operation)) {
-    return complete(response.token, response.result);
+  const View& source_fence = peers_.get_peer(source).summary.fence;
+  if (std::holds_alternative<request::Drain>(call->request.operation)) {
+    // A later primary may already count on this node, and decides the repeated request.
+    if (source_fence >= view_.get_fence()) complete(response.token, response.result);
+    return;
   }
+  // An earlier copy may have been accepted: in a tail that a recovery can revive, or with a token that is now erased.
+  const bool is_uncertain =
+      source_fence != call->first_view || clock_.has_elapsed(call->first_send_time, kTokenLifetime);
+  if (response.result.outcome != RequestOutcome::kRefused || !is_uncertain)
+    return complete(response.token, response.result);
   complete(response.token, {RequestOutcome::kUnavailable,
                             "the request was interrupted and may have taken effect; its retry was refused: " +
                                 response.result.message});

@@ -103,6 +103,9 @@ std::optional<RequestResult> RequestServer::defer_rule_change(const Job& job) {
 
 NodeSet RequestServer::find_stopping_nodes() const {
   NodeSet nodes;
+  // A node that follows this view takes no grant of an earlier one. Any other node may have got one since its summary.
+  for (const RosterEntry& node : peers_.get_roster().nodes)
+    nodes.set(node.id, peers_.get_peer(node.id).summary.fence < view_.get_fence());
   for (const Job& job : jobs_) {
     if (std::holds_alternative<request::Drain>(job.request.operation) && job.result &&
         job.result->outcome == RequestOutcome::kSucceeded && clock_.is_recent(job.activity_time, kPeerTimeout)) {

@@ -33,6 +33,7 @@ class RequestServer {
   /// Makes a change of the rules wait for the nodes that a recovery misses, and fails it after kProgressTimeout.
   std::optional<RequestResult> defer_rule_change(const Job& job);
   std::optional<RequestResult> evaluate(Job& job, std::vector<Record>& records);
+  /// Returns the nodes that may have been allowed to drain without their summaries showing it.
   [[nodiscard]] NodeSet find_stopping_nodes() const;
 
   Clock& clock_;

@@ -67,6 +67,7 @@ void ViewChangeInitiator::abort() {
 }
 
 std::optional<ViewPlan> ViewChangeInitiator::advance_view_change() {
+  if (process_start_ == kNever) process_start_ = clock_.get_now();
   const bool lacks_capacity = local_.lacks_capacity() || loader_.is_capacity_too_low();
   if (phase_ >= Phase::kFence && (view_.get_leadership() != Leadership::kElecting || lacks_capacity)) abort();
   if (!peers_.is_voter(peers_.get_local_id()) || lacks_capacity) return std::nullopt;
@@ -155,8 +156,8 @@ ViewChangeInitiator::Quorum ViewChangeInitiator::classify_quorum() const {
   const SiteData data = assess_site_data(
       peers_, [this](NodeId node) { return answers_.contains(node) ? &answers_.at(node).summary : nullptr; });
   if (data != SiteData::kAbsent && clock_.get_now() < forced_until_) return Quorum::kRecovery;
-  const bool is_recovery =
-      data == SiteData::kSufficient && (have_all_answered() || is_proved_complete() || may_start_from_disks());
+  const bool is_recovery = data == SiteData::kSufficient && local_.unlisted_nodes.none() &&
+                           (have_all_answered() || is_proved_complete() || may_start_from_disks());
   return is_recovery ? Quorum::kRecovery : Quorum::kNone;
 }
 
@@ -179,6 +180,10 @@ void ViewChangeInitiator::run_pre_vote() {
     return;
   }
   is_recovery_ = quorum == Quorum::kRecovery;
+  // The disks' roster may lack a running node, which needs time to connect.
+  const bool is_from_disks = store_.is_from_disk() || local_.summary.disk_rules.version != 0;
+  if (is_recovery_ && is_from_disks && !store_.was_verified() && !clock_.poll_timer(process_start_, kDiscoveryTime))
+    return;
   // Without a proof, a missing node may hold more than the others, and gets time to start.
   if (is_recovery_ && !has_waited_for_others(is_proved_complete() ? kPeerTimeout : kStallTimeout)) return;
 

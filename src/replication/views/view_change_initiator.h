@@ -89,6 +89,8 @@ class ViewChangeInitiator {
   Phase phase_ = Phase::kIdle;
   Instant phase_time_ = kNever;
   Instant send_time_ = kNever;
+  /// The first step, which follows the reading of the image.
+  Instant process_start_ = kNever;
   Instant start_time_;
   Instant leaderless_since_ = kNever;
   Instant quorum_time_ = kNever;

@@ -51,11 +51,6 @@ void ViewChangeResponder::update_intact_state() {
     confirmed_version_.reset();
   }
   if (!peers_.is_voter(peers_.get_local_id())) return;
-  if (!store_.was_verified() && !local_.awaits_data) {
-    const NodeCounts reachable = peers_.count_nodes([this](NodeId node) { return peers_.is_reachable(node); });
-    local_.awaits_data =
-        peers_.get_quorums().has_all_voters(reachable) && local_.assess_reachable_data() == SiteData::kAbsent;
-  }
   if (view_.is_in_recovery() && store_.is_verified() && store_.get_applied().view == view_.get_fence()) {
     // From here on it acknowledges as an intact voter, so losing its table again also loses that right.
     store_.mark_intact();

@@ -35,7 +35,7 @@ class ViewChangeResponder {
   Store& store_;
   const PeerTable& peers_;
   ViewState& view_;
-  LocalState& local_;
+  const LocalState& local_;
   Outbox& outbox_;
   std::optional<Version> confirmed_version_;
   View confirmed_fence_;

@@ -20,6 +20,7 @@ class SiteDataTest : public testing::Test {
   struct Disk {
     std::optional<RuleSet> rules;
     std::vector<SharedBytes> image;
+    Version last_insert;
   };
 
   void SetUp() override {
@@ -31,11 +32,13 @@ class SiteDataTest : public testing::Test {
   void save_disks() {
     cluster.run_for(1s);
     for (const auto& [id, node] : cluster.nodes) {
-      disks.at(id) = {node->running_rules, id < kVoterCount ? node->get_image() : std::vector<SharedBytes>{}};
+      disks.at(id) = {node->running_rules, id < kVoterCount ? node->get_image() : std::vector<SharedBytes>{},
+                      node->stored_last_insert};
     }
   }
   void start_node(NodeId id, const Disk& disk) {
     cluster.options.stored_rules = disk.rules;
+    cluster.options.stored_last_insert = disk.last_insert;
     TestNode& node = cluster.start_node(id);
     for (const SharedBytes& record : disk.image) ASSERT_TRUE(node.replica.restore_record(*record));
   }
@@ -117,7 +120,11 @@ TEST_F(SiteDataTest, VolumesReturnInAnyOrderWithoutALossOrARevival) {
       restart_site(mounted_nodes);
       cluster.run_for(1s);
       start_node(order[0], disks.at(order[0]));
-      expect_wait("seawall cluster recover");
+      if (order[0] == 2 || mounted_nodes.empty()) {
+        expect_wait("seawall cluster recover");
+      } else {
+        expect_state(kLiveCount, {0, 1});
+      }
       for (const NodeId voter : {order[1], order[2]}) {
         start_node(voter, disks.at(voter));
         expect_state(kLiveCount, {0, 1});
@@ -142,6 +149,78 @@ TEST_F(SiteDataTest, SingleImageStartsTheSiteBesideTheFiltersRulesOrIfForced) {
     ASSERT_EQ(cluster.run_request(voter, &Replica::force_recovery).outcome, RequestOutcome::kSucceeded);
     expect_state(kStoredCount, {0, 1});
   }
+}
+
+TEST_F(SiteDataTest, SingleImageStartsNoSiteUnlessMostFiltersProveThatItIsComplete) {
+  save_disks();
+  const Disk outdated_disk = disks.at(2);
+  ASSERT_EQ(cluster.insert_sessions(kStoredCount, ProofLevel::kStrong), kStoredCount);
+  save_disks();
+  restart_site({2, 3});
+  expect_wait("seawall cluster recover");
+  disks.at(2) = outdated_disk;
+  restart_site({2, 3, 4});
+  expect_wait("seawall cluster recover");
+  start_node(0, disks.at(0));
+  expect_state(kStoredCount, {0});
+}
+
+/// A tracker is added, and all other nodes return with disks from before that.
+class AddedNodeTest : public SiteDataTest {
+ protected:
+  static constexpr NodeId kAddedNode = kLastFilter + 1;
+
+  void SetUp() override {
+    SiteDataTest::SetUp();
+    save_disks();
+    const Roster old_roster = cluster.options.roster;
+    const RosterEntry entry{kAddedNode, NodeKind::kNonVotingTracker, "added"};
+    const auto put_node = [&](Replica& replica, RequestId id, Instant now) { replica.put_node(id, entry, now); };
+    ASSERT_EQ(cluster.run_request(0, put_node).outcome, RequestOutcome::kSucceeded);
+    cluster.options.roster.nodes.push_back(entry);
+    cluster.start_node(kAddedNode);
+    expect_state(0, {0});
+    run_edit(1);
+    ASSERT_EQ(cluster.insert_sessions(kStoredCount, ProofLevel::kStrong), kStoredCount);
+    cluster.options.roster = old_roster;
+  }
+  void restart_with_a_listed_but_silent_node() {
+    for (NodeId id = 0; id <= kLastFilter; ++id) cluster.cut_link(id, kAddedNode);
+    cluster.options.unlisted_nodes.set(kAddedNode);
+    restart_site({0, 1, 2, 3, 4});
+    cluster.run_for(5s);
+    EXPECT_THAT(cluster.get_node(0).get_status().unready_reason, HasSubstr("lacks node id 5"));
+  }
+};
+
+TEST_F(AddedNodeTest, OldDisksRecoverFromANodeThatNoClusterFileLists) {
+  restart_site({0, 1, 2, 3, 4});
+  expect_state(kStoredCount, {0, 1});
+}
+
+TEST_F(AddedNodeTest, OldDisksWaitForASilentNodeOfTheClusterFile) {
+  restart_with_a_listed_but_silent_node();
+  cluster.cut_links.clear();
+  expect_state(kStoredCount, {0, 1});
+}
+
+TEST_F(AddedNodeTest, OperatorGivesUpASilentNodeOfTheClusterFile) {
+  restart_with_a_listed_but_silent_node();
+  cluster.kill_node(kAddedNode);
+  ASSERT_EQ(cluster.run_request(0, &Replica::force_recovery).outcome, RequestOutcome::kSucceeded);
+  expect_state(0, {0});
+}
+
+TEST_F(SiteDataTest, NodeOfTheClusterFileWithoutANewerTableDelaysNoRecovery) {
+  constexpr NodeId kNewNode = kLastFilter + 1;
+  save_disks();
+  cluster.options.unlisted_nodes.set(kNewNode);
+  restart_site({0, 1, 2, 3, 4});
+  cluster.options.roster.nodes.push_back({kNewNode, NodeKind::kFilter, "not-yet-added"});
+  start_node(kNewNode, {});
+  cluster.run_for(1s);
+  cluster.kill_node(kNewNode);
+  EXPECT_TRUE(cluster.are_all_ready());
 }
 
 TEST_F(SiteDataTest, ImageThatIs70ViewsOldRevivesAndDelaysNothingWhileAnotherVoterIsDown) {

@@ -44,6 +44,7 @@ class TestNode final : public Environment {
   void close_image(ImageId /*image*/) override {}
   [[nodiscard]] size_t get_disk_queued_bytes() const override { return disk_queued_bytes; }
   void report_disk_problem(const std::string& message) override { disk_problems.push_back(message); }
+  void store_last_insert(const Version& version) override { stored_last_insert = version; }
   void publish_lease(const Lease& published) override { lease = published; }
   void report_event(const Event& event) override {
     if (event.kind == EventKind::kStillUnready) unready_reports.push_back(event.description);
@@ -66,6 +67,7 @@ class TestNode final : public Environment {
  public:
   Lease lease;
   RuleSet running_rules;
+  Version stored_last_insert;
   size_t edit_batch_count = 0;
   ClassMoveProgress class_move_progress{kUnlimited};
   size_t disk_queued_bytes = 0;

@@ -76,16 +76,24 @@ void expect_known_violation(uint64_t seed) {
 }
 
 TEST(Campaign, OutdatedVolumeThatReturnsFirstLosesNoSessionAcrossRestarts) {
-  for (const uint64_t seed : {11'855, 11'893, 13'154}) expect_known_violation(seed);
+  for (const uint64_t seed : {11'855, 11'893, 13'154})
+    expect_no_violation(extend_scenario(generate_scenario(seed), true), "hide-volume {2}");
 }
 
 TEST(Campaign, LongPauseOfThePrimaryRevivesNoSession) { expect_known_violation(16'098); }
 
-TEST(Campaign, SuccessivePrimariesDoNotBothGrantTheirOwnStop) { expect_known_violation(9753); }
+TEST(Campaign, SuccessivePrimariesDoNotBothGrantTheirOwnStop) {
+  expect_no_violation(extend_scenario(generate_scenario(9753), true), "stop {0,1,2,3,4,5,6} start=2789");
+}
 
 // Only the router whose session is up notices the pause.
 TEST(Campaign, FilterWhoseClockStoppedCatchesUpBeforeAnotherRouterUsesIt) {
   expect_no_violation(extend_scenario(generate_scenario(2445), true), "pause-with-clock {5}");
+}
+
+// The pause is as long as the detection time, so that only one of the two routers notices it.
+TEST(Campaign, ClockStopIsALimitAtTheRouterThatMissesIt) {
+  expect_no_violation(extend_scenario(generate_scenario(306'939), true), "pause-with-clock {5}");
 }
 
 // The primary has never heard a cut-off filter's session with the router that later uses only that filter.

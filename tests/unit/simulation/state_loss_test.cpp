@@ -1,5 +1,4 @@
 // Faults that destroy every copy of some state, and the limits of docs/promises.md that they reach.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/simulation/scenario_generator.h"
@@ -37,14 +36,14 @@ TEST(StateLoss, NoOlderRulesRunAfterEveryCopyIsLost) {
   EXPECT_FALSE(detect_finding(fault, Finding::kLimitStateLost, "version"));
 }
 
-// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
 // Voter 6 is added and keeps running, while all other nodes restart from disks whose roster lacks it.
 TEST(StateLoss, OldDisksAwaitAVoterThatWasAddedLater) {
   const Scenario scenario = generate_scenario(502'490);
   ASSERT_NE(format_scenario(scenario).find("add-node {6} start=8900"), std::string::npos);
   const Findings findings = Simulation(scenario).run_scenario().findings;
   const bool is_lost = findings.contains(Finding::kSessionMissing) || findings.contains(Finding::kRuleRollback);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost), "is_lost");
+  EXPECT_FALSE(is_lost);
+  EXPECT_FALSE(has_violation(findings));
 }
 
 // A bit flips in the table of voter 1, while all other nodes are off. They return with old disks.
