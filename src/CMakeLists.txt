@@ -20,5 +20,6 @@ check_include_order(seawall_replication replication/ model store core health ses
 set_source_files_properties(base/version.cpp PROPERTIES COMPILE_DEFINITIONS SEAWALL_VERSION="${PROJECT_VERSION}")
 
 embed_text(seawall_rules ../profiles/shipped.toml rules/shipped_profiles.inc)
+embed_text(seawall_rules ../profiles/queries.toml rules/shipped_queries.inc)
 embed_text(seawall_node node/admin/status_page/index.html node/admin/status_page/index.html.inc)
 embed_text(seawall_node node/admin/status_page/status.js node/admin/status_page/status.js.inc)

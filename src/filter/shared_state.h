@@ -18,6 +18,7 @@
 #include "filter/limits/site_limit.h"
 #include "filter/limits/token_bucket.h"
 #include "filter/overload/overload_detector.h"
+#include "filter/queries/query_cache.h"
 #include "rules/lookup/rule_set.h"
 #include "session/address_index.h"
 #include "session/hint.h"
@@ -43,6 +44,7 @@ struct SharedState {
         address_index(pair_index),
         flow_hash(options.cache_key),
         challenge(options.challenge_key),
+        query_cache(flow_hash, options.challenge_key),
         flow_cache(options.flow_cache_line_count),
         sketch_lines(options.scale_table_size(size_t{3} << 18)),
         attempt_sketch({sketch_lines.data(), sketch_lines.size()}),
@@ -89,6 +91,7 @@ struct SharedState {
   /// The first touch of a huge page can take a tenth of a second, which no packet may wait for.
   void prefault_memory() const {
     flow_cache.prefault_memory();
+    query_cache.prefault_memory();
     sketch_lines.prefault();
     budgets.prefault_memory();
     join_credits.prefault_memory();
@@ -105,6 +108,7 @@ struct SharedState {
   const AddressIndex& address_index;
   KeyedHash flow_hash;
   Challenger challenge;
+  QueryCache query_cache;
   FlowCache flow_cache;
   HugeArray<SketchLine> sketch_lines;
   AttemptSketch attempt_sketch;

@@ -6,9 +6,9 @@
 
 namespace seawall::filter {
 
-enum class Disposition : uint8_t { kForward, kChallenge, kDrop };
+enum class Disposition : uint8_t { kForward, kChallenge, kDrop, kAnswer };
 
-/// Why a packet is forwarded, challenged or dropped. The order is that of kReasons.
+/// Why a packet is forwarded, challenged, answered or dropped. The order is that of kReasons.
 enum class Reason : uint8_t {
   kEstablished,
   kAllowRule,
@@ -28,6 +28,7 @@ enum class Reason : uint8_t {
   kLocalBypass,
 
   kChallenged,
+  kAnswered,
 
   kChallengeAnswer,
   kUnlistedRouter,
@@ -54,6 +55,7 @@ enum class Reason : uint8_t {
   kExpectedReplyBudget,
   kOutOfStateBudget,
   kQueryBudget,
+  kReflectionLimit,
   kReplyBudget,
   kFragmentBudget,
   kIcmpBudget,
@@ -88,13 +90,14 @@ inline constexpr auto kReasons = std::to_array<ReasonText>({
     {"bypass_mode", "the destination's prefix is in bypass mode"},
     {"local_bypass", "the filter is in local bypass"},
     {"challenged", "a SYN or an A2S query above its budget is answered with a challenge"},
+    {"answered", "a query to a flooded server is answered from the cache"},
     {"challenge_answer", "the RST that answers a challenge is consumed"},
     {"unlisted_router", "the datagram's sender is not a router of cluster.toml"},
     {"not_ip", "the frame is neither IPv4 nor IPv6"},
     {"malformed", "a header is truncated or invalid"},
     {"no_rule_set", "the filter may run no rule set yet"},
     {"not_protected", "the destination is in no protected prefix"},
-    {"forged_source", "the source is in a protected prefix, and no allow rule with a source condition matches"},
+    {"forged_source", "the source is in a protected prefix or is a probe address, and no allow rule names it"},
     {"block_rule", "a block rule matches"},
     {"deny_rule", "a deny rule matches"},
     {"rate_limit", "the matching rule's packets_per_second is exceeded"},
@@ -115,6 +118,8 @@ inline constexpr auto kReasons = std::to_array<ReasonText>({
     {"expected_reply_budget", "the server's expected_reply_packets_per_second is exceeded"},
     {"out_of_state_budget", "the service's out_of_state_packets_per_second is exceeded"},
     {"query_budget", "the service's query_packets_per_second is exceeded"},
+    {"reflection_limit",
+     "a cached reply would exceed the limit of its address or network, or go to a reflector's port"},
     {"reply_budget", "the server's reply_packets_per_second or syn_ack_packets_per_second is exceeded"},
     {"fragment_budget", "the server's fragment_packets_per_second is exceeded"},
     {"icmp_budget", "the server's icmp_packets_per_second is exceeded"},
@@ -127,11 +132,12 @@ constexpr const ReasonText& get_text(Reason reason) { return kReasons[static_cas
 
 constexpr Disposition get_disposition(Reason reason) {
   if (reason < Reason::kChallenged) return Disposition::kForward;
-  return reason == Reason::kChallenged ? Disposition::kChallenge : Disposition::kDrop;
+  if (reason > Reason::kAnswered) return Disposition::kDrop;
+  return reason == Reason::kChallenged ? Disposition::kChallenge : Disposition::kAnswer;
 }
 
 constexpr std::string_view to_string(Disposition disposition) {
-  return std::array{"forward", "challenge", "drop"}[static_cast<size_t>(disposition)];
+  return std::array{"forward", "challenge", "drop", "answer"}[static_cast<size_t>(disposition)];
 }
 
 /// The decision about one packet.

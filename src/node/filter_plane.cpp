@@ -96,18 +96,19 @@ class FilterPlane : public PacketPlane {
   }
 
   void append_totals(std::vector<NamedValue>& values) const {
-    std::array<uint64_t, 3> packets{};  // By disposition.
-    std::array<uint64_t, 3> bytes{};
+    std::array<uint64_t, 4> packets{};  // By disposition.
+    std::array<uint64_t, 4> bytes{};
     for (size_t index = 0; index < 2 * filter::kReasons.size(); ++index) {
       const filter::Verdict verdict{static_cast<filter::Reason>(index / 2), index % 2 == 1};
       packets.at(static_cast<size_t>(verdict.get_disposition())) += count_packets(verdict);
       bytes.at(static_cast<size_t>(verdict.get_disposition())) += count_bytes(verdict);
     }
-    values.push_back({"packets_received", "Datagrams received", packets[0] + packets[1] + packets[2]});
+    values.push_back({"packets_received", "Datagrams received", packets[0] + packets[1] + packets[2] + packets[3]});
     values.push_back({"packets_forwarded", "Packets forwarded", packets[0]});
     values.push_back({"packets_challenged", "SYNs and queries answered with a challenge", packets[1]});
+    values.push_back({"packets_answered", "Queries answered from the cache", packets[3]});
     values.push_back({"packets_dropped", "Packets dropped", packets[2]});
-    values.push_back({"bytes_received", "Bytes of the IP packets received", bytes[0] + bytes[1] + bytes[2]});
+    values.push_back({"bytes_received", "Bytes of the IP packets received", bytes[0] + bytes[1] + bytes[2] + bytes[3]});
     values.push_back({"bytes_forwarded", "Bytes of the IP packets forwarded", bytes[0]});
   }
 

@@ -73,6 +73,23 @@ void encode_body(const ReplacementQuery& query, ByteWriter& writer) { writer.wri
 
 void encode_body(const ReplacementOffer& /*offer*/, ByteWriter& /*writer*/) {}
 
+void encode_body(const ProbeReplyList& list, ByteWriter& writer) {
+  for (const auto& [key, payload] : list.replies) {
+    writer.write(std::array{key.remote, key.server});
+    writer.write(std::array{key.remote_port, key.server_port, static_cast<uint16_t>(payload.size())});
+    writer.write_raw(payload);
+  }
+}
+
+ProbeReply decode_probe_reply(ByteReader& reader) {
+  const SessionKey key{reader.read<Address>(), reader.read<Address>(), reader.read<uint16_t>(),
+                       reader.read<uint16_t>()};
+  const auto size = reader.read<uint16_t>();
+  if (size > kProbeReplySizeMax) throw DecodeError("a probe's reply has {} bytes, over {}", size, kProbeReplySizeMax);
+  const ByteView payload = reader.read_raw(size);
+  return {key, {payload.begin(), payload.end()}};
+}
+
 Hint decode_hint(ByteReader& reader) {
   const unsigned flags = reader.read<uint8_t>();
   const auto kind = static_cast<HintKind>(flags & kKindMask);
@@ -129,6 +146,11 @@ Message decode_body(uint8_t type, ByteReader& reader) {
       return ReplacementQuery{reader.read<uint32_t>()};
     case 7:
       return ReplacementOffer{};
+    case 8: {
+      ProbeReplyList list;
+      while (reader.get_remaining_size() > 0) list.replies.push_back(decode_probe_reply(reader));
+      return list;
+    }
     default:
       throw DecodeError("the soft-state message type {} is unknown", type);
   }

@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "packet/fragment.h"
 #include "session/hint.h"
+#include "session/query_probe.h"
 
 // Soft state is what nodes tell each other outside the log: losing any of it costs no session. docs/formats.md gives
 // the encoding.
@@ -113,9 +114,16 @@ struct ReplacementOffer {
   bool operator==(const ReplacementOffer&) const = default;
 };
 
+/// From a tracker: what servers have answered to the probes of any filter.
+struct ProbeReplyList {
+  std::vector<ProbeReply> replies;
+
+  bool operator==(const ProbeReplyList&) const = default;
+};
+
 /// The index of an alternative is its type on the wire.
 using Message = std::variant<HintList, RouteChange, RouteChangeReply, LimitUsageReport, FlowUsageReport, FragmentReport,
-                             ReplacementQuery, ReplacementOffer>;
+                             ReplacementQuery, ReplacementOffer, ProbeReplyList>;
 
 Bytes encode_message(const Message& message);
 /// Throws DecodeError on malformed input or an unknown type.

@@ -34,6 +34,7 @@ std::span<FlowSummary> MirrorIntake::process_datagrams(std::span<const ByteView>
                                                        ObserverMode mode, SummaryShedder* shedder) {
   SEAWALL_ASSERT(datagrams.size() <= kBatchSizeMax);
   requests_.clear();
+  probe_reply_collector_.clear();
   if (rules == nullptr) {
     observe_both_directions(datagrams, mode);
     return {};
@@ -194,6 +195,10 @@ void MirrorIntake::sample_sessions(SummaryShedder& shedder) {
       if ((int{packet.is_outbound()} & (int{flags == kTcpSyn} | int{flags == kTcpAck})) != 0) [[unlikely]] {
         if (flags == kTcpSyn || !find_service().is_open) requests_.push_back(key);
       }
+    } else if (is_probe_address(key.remote)) [[unlikely]] {
+      ++counters_[Counter::kQueryPackets];
+      if (!packet.is_outbound()) continue;
+      probe_reply_collector_.add_reply(key, find_service(), packet.transport_header, packet.captured_payload_length);
     } else {
       const rules::CompiledService& service = find_service();
       if (summarize_udp(packet, *service.profile, *summary) &&

@@ -11,6 +11,7 @@
 #include "tracker/counters.h"
 #include "tracker/flow_summary.h"
 #include "tracker/payload_change_cache.h"
+#include "tracker/probe_reply_collector.h"
 #include "tracker/quic_initial.h"
 #include "tracker/summary_shedder.h"
 
@@ -32,6 +33,7 @@ class MirrorIntake {
   /// Returns the flows of the last batch with a packet that no service sent as an answer: a server's SYN, or its packet
   /// from a closed port. For other packets, only the flow's InitiatorDetector can tell.
   std::span<const SessionKey> get_requests() const { return requests_; }
+  ProbeReplyCollector& get_probe_reply_collector() { return probe_reply_collector_; }
 
  private:
   /// A packet that can belong to a session. The members after `source_prefix` are as in Packet.
@@ -83,6 +85,7 @@ class MirrorIntake {
   Counters& counters_;
   QuicInitialChecker quic_checker_;
   PayloadChangeCache payload_changes_;
+  ProbeReplyCollector probe_reply_collector_;
   uint64_t rule_version_ = 0;
   bool can_upgrade_ = false;  ///< Some profile has a strong proof, so packets of weak sessions need a look.
   size_t next_sample_index_ = 0;

@@ -118,6 +118,7 @@ bool BudgetCharger::add_site_packet(const Candidate& candidate, Rank rank, SiteB
 
 Reason BudgetCharger::charge_budgets(const Candidate& candidate, Rank rank, bool is_promoted) {
   const TrafficClassTraits& traits = get_traits(candidate.traffic_class);
+  if (candidate.query_state == QueryState::kPaused && rank > Rank::kKnownAddress) return traits.refusal;
   const Priority priority = make_attempt_priority(candidate, rank, is_promoted);
   if (!limiter_.add_charge(candidate.budget->bucket, candidate.rate, priority) &&
       !(has_several_ports(candidate) && add_quiet_port_charge(candidate, priority))) {

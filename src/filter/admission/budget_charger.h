@@ -12,6 +12,13 @@ enum class Validity : uint8_t {
   kRestricted,  ///< It is invalid, and gets only a sixteenth of the budget unless its address is known.
 };
 
+/// What the query cache means for a packet that it has not answered.
+enum class QueryState : uint8_t {
+  kOrdinary,
+  kBesideAnswers,  ///< The cache answers other queries at its port, so its refusal does not apply to them.
+  kPaused,         ///< It passes only with Rank::kKnownAddress or better, so that the server can answer a probe.
+};
+
 /// A packet that no session and no rule decides.
 struct Candidate {
   const Packet* packet;
@@ -27,6 +34,7 @@ struct Candidate {
   uint32_t rate;
   TrafficClass traffic_class;
   Validity validity;
+  QueryState query_state;
   LoadLevel load_level;  ///< Of `budget`.
   bool is_load_level_lowered;
   Reason reason;
@@ -43,6 +51,7 @@ class BudgetCharger {
   /// Sets the class of `candidate` and selects its budget, without reading that.
   void select_budget(Candidate& candidate, TrafficClass traffic_class) const {
     candidate.traffic_class = traffic_class;
+    candidate.query_state = QueryState::kOrdinary;
     candidate.port_hash = JoinCreditTable::hash_port(*candidate.packet);
     candidate.rate = get_rate(candidate, traffic_class);
     candidate.budget_key = make_budget_key(candidate, traffic_class);

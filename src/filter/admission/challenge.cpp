@@ -73,11 +73,20 @@ bool is_a2s_request(const Packet& packet) {
 bool Challenger::verify_answer(const Packet& packet, Tick tick) const {
   const uint32_t cookie = packet.protocol == kProtocolTcp ? packet.get_tcp_sequence()
                                                           : load_big_endian_32(packet.get_payload().last<4>().data());
+  return verify_cookie(packet, cookie, UINT32_MAX, tick);
+}
+
+uint32_t Challenger::compute_positive_cookie(const Packet& request, Tick tick) const {
+  const uint32_t epoch = tick.value >> kTicksPerEpochLog2;
+  return make_cookie(compute_mac(key_.get_keys().current, request, epoch), epoch) & INT32_MAX;
+}
+
+bool Challenger::verify_cookie(const Packet& packet, uint32_t cookie, uint32_t mask, Tick tick) const {
   // The filter that sent the challenge may have been a tick ahead of this one.
   const uint32_t newest_epoch = (tick + 1).value >> kTicksPerEpochLog2;
   const uint32_t age = (newest_epoch - cookie) & kEpochHintMask;
   const auto is_made_with = [&, epoch = newest_epoch - age](const SecretKey& key) {
-    return cookie == make_cookie(compute_mac(key, packet, epoch), epoch);
+    return cookie == (make_cookie(compute_mac(key, packet, epoch), epoch) & mask);
   };
   const AcceptedKeys& keys = key_.get_keys();
   return age <= 1 && (is_made_with(keys.current) || (keys.alternate && is_made_with(*keys.alternate)));

@@ -29,7 +29,16 @@ class Challenger {
   /// Returns whether the RST or A2S request `packet` answers a recent challenge.
   bool verify_answer(const Packet& packet, Tick tick) const;
 
+  /// The same cookie without its sign bit, for a protocol that writes it as a decimal number.
+  uint32_t compute_positive_cookie(const Packet& request, Tick tick) const;
+  bool verify_positive_cookie(const Packet& packet, uint32_t cookie, Tick tick) const {
+    return verify_cookie(packet, cookie, INT32_MAX, tick);
+  }
+
  private:
+  /// Compares the bits of `mask`.
+  bool verify_cookie(const Packet& packet, uint32_t cookie, uint32_t mask, Tick tick) const;
+
   RotatingKey key_;
 };
 

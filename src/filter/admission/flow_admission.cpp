@@ -22,15 +22,6 @@ bool are_tcp_flags_valid(uint8_t flags) {
   return (flags & (kTcpAck | kTcpRst)) != 0;
 }
 
-/// Returns false for an unspecified, loopback, multicast or broadcast address, from which a SYN must be ignored
-/// (RFC 9293, section 3.9.2.3). The operators are bitwise, because a flood makes the result unpredictable.
-bool is_valid_source(const Address& address) {
-  if (!address.is_ipv4()) return address.high != 0 && address.high >> 56 != 0xff;
-  const uint32_t network = address.to_ipv4() >> 24;
-  return (int{network != 0} & int{network != 127} & int{network >> 4 != 0xe} & int{address.to_ipv4() != UINT32_MAX}) !=
-         0;
-}
-
 bool is_new_udp_flow(const Candidate& candidate) {
   return candidate.traffic_class == TrafficClass::kNewFlow && candidate.packet->protocol == kProtocolUdp;
 }
@@ -67,6 +58,7 @@ void FlowAdmission::begin_batch(const BatchContext& context) {
   rules_ = context.rules;
   filters_in_use_ = context.filters_in_use;
   charger_.begin_batch(context);
+  query_responder_.begin_batch(context);
   join_sampler_.credit_joins(state_, context);
   now_ = to_bucket_time(context.now);
   refusal_cache_.begin_batch(*context.rules, now_);
@@ -135,6 +127,10 @@ bool FlowAdmission::classify_candidate(Candidate& candidate) {
     candidate.reason = packet.is_icmp() ? admit_icmp(candidate) : Reason::kOtherProtocol;
     return false;
   }
+  if (is_probe_address(packet.source)) [[unlikely]] {
+    candidate.reason = Reason::kForgedSource;
+    return false;
+  }
   if (packet.protocol == kProtocolTcp && !are_tcp_flags_valid(packet.tcp_flags)) {
     candidate.reason = Reason::kInvalidTcpFlags;
     return false;
@@ -160,6 +156,7 @@ void FlowAdmission::admit_packet(Candidate& candidate) {
     return;
   }
   charger_.add_load(candidate);
+  if (candidate.traffic_class == TrafficClass::kQuery && query_responder_.try_answer_query(candidate)) return;
   set_validity(candidate);
   const bool needs_evidence = candidate.validity == Validity::kRestricted ||
                               get_prerequisite(candidate) != Prerequisite::kNone || charger_.is_contended(candidate);
@@ -215,7 +212,8 @@ void FlowAdmission::admit_without_evidence(Candidate& candidate) {
 void FlowAdmission::cache_refusal(const Candidate& candidate) {
   // These reasons do not hold for every other first attempt of the same kind at the target.
   if (candidate.reason == Reason::kSiteBudget || candidate.validity == Validity::kTolerated ||
-      !is_valid_source(candidate.packet->source) || !candidate.service->is_open) {
+      candidate.query_state != QueryState::kOrdinary || !is_valid_source(candidate.packet->source) ||
+      !candidate.service->is_open) {
     return;
   }
   refusal_cache_.insert_refusal(*candidate.packet, *candidate.service->profile, candidate.reason);

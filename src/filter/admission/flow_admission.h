@@ -7,6 +7,7 @@
 #include "filter/admission/budget_charger.h"
 #include "filter/admission/join_sampler.h"
 #include "filter/overload/refusal_cache.h"
+#include "filter/queries/query_responder.h"
 #include "session/hint.h"
 
 namespace seawall::filter {
@@ -39,6 +40,9 @@ class FlowAdmission {
   /// batch needs.
   std::span<const Hint> get_new_flows() const { return {new_flows_.data(), new_flow_count_}; }
   void clear_new_flows() { new_flow_count_ = 0; }
+
+  QueryResponder& get_query_responder() { return query_responder_; }
+  const QueryResponder& get_query_responder() const { return query_responder_; }
 
   /// Returns the cluster's tick, which is read at most once per batch.
   Tick get_tick();
@@ -104,6 +108,7 @@ class FlowAdmission {
   RefusalCache refusal_cache_;
   SharedState& state_;
   BudgetCharger charger_;
+  QueryResponder query_responder_{state_, charger_};
   JoinSampler join_sampler_;
   SampleCountdown countdown_;
   const rules::RuleSet* rules_ = nullptr;

@@ -65,6 +65,15 @@ constexpr bool records_attempts(TrafficClass traffic_class) { return traffic_cla
 
 inline bool is_initial_syn(const Packet& packet) { return (packet.tcp_flags & (kTcpSyn | kTcpAck)) == kTcpSyn; }
 
+/// Returns false for an unspecified, loopback, multicast or broadcast address, from which a SYN must be ignored
+/// (RFC 9293, section 3.9.2.3). The operators are bitwise, because a flood makes the result unpredictable.
+inline bool is_valid_source(const Address& address) {
+  if (!address.is_ipv4()) return address.high != 0 && address.high >> 56 != 0xff;
+  const uint32_t network = address.to_ipv4() >> 24;
+  return (int{network != 0} & int{network != 127} & int{network >> 4 != 0xe} & int{address.to_ipv4() != UINT32_MAX}) !=
+         0;
+}
+
 inline bool may_start_udp_flow(const Packet& packet, const rules::Profile& profile) {
   return !rules::is_reflector_port(packet.source_port) &&
          profile.is_valid_first_packet(packet.get_payload(), packet.payload_length);

@@ -28,7 +28,7 @@ std::vector<Sample> decode_samples(ByteView input) {
          reader.read<uint32_t>(),
          reader.read<uint32_t>(),
          reader.read<uint32_t>(),
-         {reader.read_enum(Disposition::kDrop), reader.read<bool>(), reader.read_string(), reader.read_string()},
+         {reader.read_enum(Disposition::kAnswer), reader.read<bool>(), reader.read_string(), reader.read_string()},
          reader.read_bytes()});
     if (samples.back().period == 0) throw DecodeError("a sample has the period 0");
   }

@@ -41,8 +41,8 @@ void FilterSoftState::handle_message(NodeId source, const soft_state::Message& m
     fragment_exchange_.handle_report(source, *report, context.now);
   } else if (const auto* usage = std::get_if<soft_state::FlowUsageReport>(&message)) {
     usage_exchange_.handle_report(source, *usage, context);
-  } else {
-    usage_exchange_.handle_report(source, std::get<soft_state::LimitUsageReport>(message), context);
+  } else if (const auto* limit_usage = std::get_if<soft_state::LimitUsageReport>(&message)) {
+    usage_exchange_.handle_report(source, *limit_usage, context);
   }
 }
 

@@ -44,7 +44,16 @@ Duration TrackerSoftState::send_pending(const soft_state::Context& context) {
   active_flow_count_.set(active_flows_.get_flow_count());
   context.send_hints(context.other_filters, hints_);
   resend_active_flows(context);
+  send_probe_replies(context);
   return kPollInterval;
+}
+
+void TrackerSoftState::send_probe_replies(const soft_state::Context& context) {
+  for (TrackerHintQueues& queues : queues_) {
+    soft_state::ProbeReplyList list;
+    if (queues.probe_replies.pop(std::back_inserter(list.replies)) != 0)
+      context.send_message(context.other_filters, list);
+  }
 }
 
 void TrackerSoftState::resend_expected_replies(const soft_state::Context& context) {

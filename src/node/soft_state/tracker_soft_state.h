@@ -20,6 +20,7 @@ struct TrackerHintQueues {
   Wakeup& wakeup;  ///< To be notified after a push to `expected_replies`.
   boost::lockfree::spsc_queue<Hint> expected_replies{8192};
   boost::lockfree::spsc_queue<ActiveFlowReport> active_flows{16384};
+  boost::lockfree::spsc_queue<ProbeReply> probe_replies{1024};  ///< A push needs a notification too.
 };
 
 /// Sends a tracker's hints to the filters.
@@ -43,6 +44,7 @@ class TrackerSoftState final : public SoftStateHandler {
 
   /// Sends the recent expected replies to each filter whose connection has failed, and probes the other connections.
   void resend_expected_replies(const soft_state::Context& context);
+  void send_probe_replies(const soft_state::Context& context);
   void add_active_flow(const ActiveFlowReport& report, const soft_state::Context& context);
   /// Sends all active flows to each filter whose connection has failed, once a new one seems to hold.
   void resend_active_flows(const soft_state::Context& context);

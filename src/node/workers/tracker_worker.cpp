@@ -202,6 +202,9 @@ void TrackerWorker::process_payloads(std::span<const ByteView> payloads, const B
   const auto restored =
       shedder_.is_active() ? shedder_.finish_batch(summaries) : std::span<const tracker::FlowSummary>();
   if (!is_mirror_outdated_) queue_expected_replies(intake_.get_requests(), view.now);
+  intake_.get_probe_reply_collector().take_replies(view.now, [this](const ProbeReply& reply) {
+    if (!is_mirror_outdated_ && hint_queues_.probe_replies.push(reply)) hint_queues_.wakeup.notify();
+  });
   if (!restored.empty()) route_summaries(restored, view);
   if (summaries.empty()) return;
   if (!flush_deadline_) flush_deadline_ = view.now + (is_busy_ ? kBusyFlushDelay : kFlushDelay);

@@ -60,7 +60,12 @@ void visit_fields(auto& codec, Is<ServerMode> auto& entry) { codec(entry.address
 void visit_fields(auto& codec, Is<PacketPattern> auto& pattern) {
   codec(pattern.prefix, pattern.min_length, pattern.max_length);
 }
+void visit_fields(auto& codec, Is<CachedQuery> auto& query) {
+  codec(query.query, query.reply, query.probe, query.nonce_offset, query.nonce_size, query.copy, query.challenge);
+}
 
+inline bool is_known(QueryCopy value) { return value <= QueryCopy::kWord; }
+inline bool is_known(QueryChallenge value) { return value <= QueryChallenge::kGameSpy4; }
 inline bool is_known(Transport value) { return value == Transport::kTcp || value == Transport::kUdp; }
 inline bool is_known(TimeoutClass value) { return value <= TimeoutClass::kCustom4; }
 inline bool is_known(SessionCap value) { return value <= SessionCap::kOff; }

@@ -10,10 +10,6 @@
 namespace seawall::rules {
 namespace {
 
-// Every pattern is tried on packets of a flood, so both are bounded.
-constexpr size_t kPatternSizeMax = 64;
-constexpr size_t kPatternCountMax = 16;
-
 /// The rates of a profile. Zero stands for one that is not stated.
 constexpr std::array<std::pair<std::string_view, uint32_t Profile::*>, 3> kRateFields{
     {{"flows_per_second", &Profile::flows_per_second},
@@ -60,6 +56,27 @@ TokenLocation parse_location(const TomlValue& value) {
   return location;
 }
 
+CachedQuery parse_cached_query(const TomlValue& value) {
+  const TomlTable table = value.as_table();
+  CachedQuery query{.query = parse_pattern(table.require("query")),
+                    .reply = parse_pattern(table.require("reply")),
+                    .copy = table.get_enum("copy", kQueryCopyNames, QueryCopy::kBytes),
+                    .challenge = table.get_enum("challenge", kQueryChallengeNames, QueryChallenge::kNone)};
+  table.require("probe").parse_string_with([&query](std::string_view text) {
+    for (const MaskedByte byte : parse_masked_bytes(text)) {
+      if (byte.mask != 0xff) {
+        if (query.nonce_size == 0) query.nonce_offset = query.probe.size();
+        if (byte.mask != 0 || query.nonce_offset + query.nonce_size++ != std::ssize(query.probe)) {
+          throw Error("a probe has exact bytes, and one run of ?? for those that the reply repeats");
+        }
+      }
+      query.probe.push_back(byte.value);
+    }
+    validate_cached_query(query);
+  });
+  return query;
+}
+
 template <typename Item>
 std::vector<Item> parse_list(const TomlTable& table, std::string_view key, Item (*parse)(const TomlValue&)) {
   std::vector<Item> items;
@@ -86,6 +103,15 @@ std::string format_location_fields(const TokenLocation& location) {
   return text;
 }
 
+std::string format_cached_query_fields(const CachedQuery& query) {
+  std::vector<MaskedByte> probe;
+  for (const uint8_t byte : query.probe) probe.push_back({byte, 0xff});
+  std::fill_n(probe.begin() + query.nonce_offset, query.nonce_size, MaskedByte{});
+  return fmt::format(R"(query = {{ {} }}, probe = "{}", reply = {{ {} }}, copy = "{}", challenge = "{}")",
+                     format_pattern_fields(query.query), format_masked_bytes(probe), format_pattern_fields(query.reply),
+                     format_enum(query.copy, kQueryCopyNames), format_enum(query.challenge, kQueryChallengeNames));
+}
+
 template <typename Item>
 std::string format_list(std::string_view key, const std::vector<Item>& items, std::string (*format)(const Item&)) {
   if (items.empty()) return {};
@@ -101,6 +127,10 @@ std::string format_admission_keys(const Profile& profile) {
   }
   for (const auto& [key, member] : kRateFields) {
     if (profile.*member != 0) text += fmt::format("{} = {}\n", key, profile.*member);
+  }
+  if (const auto& queries = profile.cached_queries) {
+    text += queries->empty() ? "cached_queries = []\n"
+                             : format_list("cached_queries", *queries, format_cached_query_fields);
   }
   return text + format_list("first_packets", profile.first_packets.get_patterns(), format_pattern_fields);
 }
@@ -144,6 +174,10 @@ std::string format_masked_bytes(std::span<const MaskedByte> bytes) {
   return text;
 }
 
+std::vector<CachedQuery> parse_cached_queries(const TomlTable& table) {
+  return parse_list(table, "cached_queries", parse_cached_query);
+}
+
 Profile parse_profile(std::string name, const TomlTable& table) {
   Profile profile{std::move(name),
                   table.get_enum("timeout", kTimeoutClassNames, TimeoutClass::kUdp),
@@ -158,6 +192,14 @@ Profile parse_profile(std::string name, const TomlTable& table) {
                   table.get_enum("requires", kPrerequisiteNames, Prerequisite::kNone)};
   for (const auto& [key, member] : kRateFields) profile.*member = table.get_integer<uint32_t>(key, 1, UINT32_MAX, 0);
   profile.rotating_tokens = table.get_boolean("rotating_tokens", false);
+  if (table.contains("cached_queries")) {
+    profile.cached_queries = parse_cached_queries(table);
+    for (const CachedQuery& query : *profile.cached_queries) {
+      if (profile.is_query(query.probe, query.probe.size())) continue;
+      table.fail(fmt::format("`queries` does not match the probe {:02x}; list every cached query there too",
+                             fmt::join(query.probe, "")));
+    }
+  }
   if (profile.server_tokens.empty() != profile.remote_tokens.empty()) {
     table.fail("an echo proof needs both `server_tokens` and `remote_tokens`; add the missing one");
   }

@@ -26,6 +26,7 @@ inline constexpr std::tuple kAddedProfileFields{
     ProfileField{"session_packets_per_second", &Profile::session_packets_per_second},
     ProfileField{"session_bytes_per_second", &Profile::session_bytes_per_second},
     ProfileField{"rotating_tokens", &Profile::rotating_tokens},
+    ProfileField{"cached_queries", &Profile::cached_queries, 3},
 };
 
 /// Returns what format 1 keeps of `profile`: its added fields have their default values.

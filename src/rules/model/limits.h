@@ -117,7 +117,9 @@ struct SiteLimits {
   uint32_t packets_per_second = 2'000'000;  ///< Everything that the servers' budgets admit, except active flows.
   uint32_t bytes_per_second = 500'000'000;  ///< Of the same packets.
   uint32_t challenges_per_second = 2'000'000;
-  uint32_t active_packets_per_second = 10'000'000;  ///< Does not apply while the trackers have no quorum.
+  uint32_t active_packets_per_second = 10'000'000;       ///< Does not apply while the trackers have no quorum.
+  uint32_t query_reply_bytes_per_second = 25'000'000;    ///< What filters answer from their query caches.
+  uint32_t query_reply_address_bytes_per_second = 8000;  ///< The part of it for one address.
 
   uint64_t get_weak_session_cap(uint64_t cluster_max_sessions) const {
     const uint64_t share = cluster_max_sessions * max_weak_percent / 100;
@@ -169,6 +171,8 @@ inline constexpr auto kSiteLimitFields = std::to_array<LimitField<SiteLimits>>({
     {"bytes_per_second", &SiteLimits::bytes_per_second, UINT32_MAX, 2},
     {"challenges_per_second", &SiteLimits::challenges_per_second, UINT32_MAX, 2},
     {"active_packets_per_second", &SiteLimits::active_packets_per_second, UINT32_MAX, 2},
+    {"query_reply_bytes_per_second", &SiteLimits::query_reply_bytes_per_second, UINT32_MAX, 3},
+    {"query_reply_address_bytes_per_second", &SiteLimits::query_reply_address_bytes_per_second, UINT32_MAX, 3},
 });
 
 }  // namespace seawall::rules

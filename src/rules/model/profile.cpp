@@ -64,7 +64,44 @@ std::vector<Profile> parse_shipped_profiles() {
   return profiles;
 }
 
+std::vector<CachedQuery> parse_shipped_cached_queries() {
+  constexpr std::string_view kText =
+#include "rules/shipped_queries.inc"
+      ;
+  const TomlDocument document = TomlDocument::parse(kText, "queries.toml");
+  std::vector<CachedQuery> queries = parse_cached_queries(document.get_root());
+  document.refuse_unknown_keys();
+  return queries;
+}
+
 }  // namespace
+
+void validate_cached_query(const CachedQuery& query) {
+  if (query.probe.size() > kPatternSizeMax || !query.query.matches(query.probe, query.probe.size())) {
+    throw Error("`probe` must match `query`, and have at most {} bytes", kPatternSizeMax);
+  }
+  if (query.reply.prefix.empty()) throw Error("`reply` has no prefix");
+  if ((query.nonce_size != 0 &&
+       (query.nonce_size < kTokenLengthMin || query.nonce_size > CachedQuery::kNonceSizeMax)) ||
+      query.nonce_offset + query.nonce_size > std::ssize(query.probe)) {
+    throw Error("`probe` has {} times ??; write none, or {} to {}", query.nonce_size, kTokenLengthMin,
+                CachedQuery::kNonceSizeMax);
+  }
+  if (query.copy == QueryCopy::kWord && query.nonce_size == 0) {
+    throw Error("`copy = \"word\"` needs ?? in `probe`, where the word starts");
+  }
+  if (query.challenge == QueryChallenge::kA2s && query.nonce_size != 0) {
+    throw Error("an A2S reply repeats nothing; remove ?? from `probe`");
+  }
+  if (query.challenge == QueryChallenge::kGameSpy4 && (query.nonce_offset != 3 || query.nonce_size != 4)) {
+    throw Error("a GameSpy4 `probe` must start with fefd 00 ????????");
+  }
+}
+
+const std::vector<CachedQuery>& get_shipped_cached_queries() {
+  static const std::vector<CachedQuery> queries = parse_shipped_cached_queries();
+  return queries;
+}
 
 PatternList::PatternList(std::vector<PacketPattern> patterns) : patterns_(std::move(patterns)) {
   for (const PacketPattern& pattern : patterns_) {

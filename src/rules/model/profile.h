@@ -18,6 +18,10 @@ class TomlTable;
 
 namespace seawall::rules {
 
+// Every pattern is tried on packets of a flood, so their size and the items of a list are bounded.
+inline constexpr std::size_t kPatternSizeMax = 64;
+inline constexpr std::size_t kPatternCountMax = 16;
+
 /// Matches a payload byte `b` when `(b & mask) == value`.
 struct MaskedByte {
   std::uint8_t value = 0;
@@ -86,6 +90,40 @@ struct TokenLocation {
   bool operator==(const TokenLocation&) const = default;
 };
 
+/// The handshake by which a server checks the address of a query.
+enum class QueryChallenge : uint8_t { kNone, kA2s, kGameSpy4 };
+
+inline constexpr std::array<EnumName<QueryChallenge>, 3> kQueryChallengeNames{
+    {{"none", QueryChallenge::kNone}, {"a2s", QueryChallenge::kA2s}, {"gamespy4", QueryChallenge::kGameSpy4}}};
+
+/// The part of a query that its reply repeats: as many bytes as in the probe, or the text up to white space.
+enum class QueryCopy : uint8_t { kBytes, kWord };
+
+inline constexpr std::array<EnumName<QueryCopy>, 2> kQueryCopyNames{
+    {{"bytes", QueryCopy::kBytes}, {"word", QueryCopy::kWord}}};
+
+/// Describes a server-browser query that filters can answer from the server's last reply.
+struct CachedQuery {
+  static constexpr std::size_t kNonceSizeMax = 8;
+
+  PacketPattern query;
+  PacketPattern reply;
+  Bytes probe;  ///< The query that filters send to get a reply. Its nonce is zero here.
+  /// Where the probe has its nonce, and any query the bytes that the reply repeats. Both are 0 if there are none.
+  std::uint8_t nonce_offset = 0;
+  std::uint8_t nonce_size = 0;
+  QueryCopy copy = QueryCopy::kBytes;
+  QueryChallenge challenge = QueryChallenge::kNone;
+
+  bool operator==(const CachedQuery&) const = default;
+};
+
+/// Throws an Error if the members of `query` contradict each other.
+void validate_cached_query(const CachedQuery& query);
+
+/// Returns those of profiles/queries.toml, which is embedded at build time.
+const std::vector<CachedQuery>& get_shipped_cached_queries();
+
 /// The evidence without which a filter admits no new UDP flow, even without contention.
 enum class Prerequisite : uint8_t {
   kNone,
@@ -129,6 +167,12 @@ struct Profile {
   std::uint32_t session_bytes_per_second = 0;
   /// A client may skip the echo, and use a token that the server sent encrypted. Such a flow is repaired at once.
   bool rotating_tokens = false;
+  /// Without a value, the shipped ones apply. Either kind applies only as far as `queries` lists it.
+  std::optional<std::vector<CachedQuery>> cached_queries;
+
+  [[nodiscard]] std::span<const CachedQuery> get_cached_queries() const {
+    return cached_queries ? *cached_queries : get_shipped_cached_queries();
+  }
 
   [[nodiscard]] bool has_strong_proof() const {
     return companion || !server_tokens.empty() || !verdicts.get_patterns().empty();
@@ -166,6 +210,8 @@ std::string format_masked_bytes(std::span<const MaskedByte> bytes);
 
 /// Reads the table `[profiles.NAME]`.
 Profile parse_profile(std::string name, const TomlTable& table);
+/// Reads the key `cached_queries` of `table`.
+std::vector<CachedQuery> parse_cached_queries(const TomlTable& table);
 /// Returns the TOML lines below the table's header.
 std::string format_profile(const Profile& profile);
 

@@ -106,6 +106,10 @@ void validate_settings(const Spec& spec) {
   for (const auto& [name, limits] : spec.limits) validate_limits(limits, kServerLimitFields);
   validate_names(spec.limits, "limit sets");
   validate_names(spec.profiles, "profiles");
+  for (const auto& [name, profile] : spec.profiles) {
+    require_count(profile.get_cached_queries().size(), kPatternCountMax, "cached queries");
+    std::ranges::for_each(profile.get_cached_queries(), validate_cached_query);
+  }
   validate_names(spec.lists, "prefix lists");
   if (!spec.limits.contains(kDefaultLimitsName) || !spec.profiles.contains(kDefaultProfileName)) {
     throw Error("the default limits or the default profile are missing");

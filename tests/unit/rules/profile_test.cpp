@@ -24,6 +24,9 @@ TEST(Profile, SurvivesBothEncodings) {
                                                 first_packets = "01"
                                                 flows_per_second = 5
                                                 session_bytes_per_second = 7)"));
+  profiles.push_back(parse_text("uncached", "exchange = true\ncached_queries = []"));
+  profiles.push_back(parse_text("cached", "exchange = true\nqueries = '00/00'"));
+  profiles.back().cached_queries = get_shipped_cached_queries();
   for (const Profile& profile : profiles) {
     EXPECT_EQ(parse_text(profile.name, format_profile(profile)), profile) << profile.name;
     Bytes bytes;
@@ -32,7 +35,10 @@ TEST(Profile, SurvivesBothEncodings) {
     Spec spec{.profiles = {{profile.name, profile}}, .protected_prefixes = {{parse_prefix("203.0.113.0/24")}}};
     normalize_spec(spec);
     EXPECT_EQ(decode(encode(spec)).profiles.at(profile.name), profile) << profile.name;
-    EXPECT_EQ(decode_header(encode(spec)).format, profile.name == "admission" ? 2 : 1) << profile.name;
+    EXPECT_EQ(decode_header(encode(spec)).format, profile.cached_queries        ? 3
+                                                  : profile.name == "admission" ? 2
+                                                                                : 1)
+        << profile.name;
     ByteReader truncated(ByteView(bytes).first(bytes.size() - 1));
     EXPECT_THROW(decode_profile(truncated), DecodeError);
   }
@@ -47,6 +53,12 @@ TEST(Profile, RefusesAWeakOrIncompleteDescriptionWithItsLine) {
            {"\nverdicts = 'fg'", "rules.toml:2"},
            {"verdicts = ''", "rules.toml:1"},
            {"verdicts = { prefix = '0102', max_length = 1 }", "max_length"},
+           {"cached_queries = { query = '01', probe = '02', reply = '03' }", "must match `query`"},
+           {"cached_queries = { query = '01', probe = '01', reply = '03' }", "`queries` does not match the probe 01"},
+           {"cached_queries = { query = '01', probe = '01 ???? 00', reply = '03' }", "write none, or 4 to 8"},
+           {"cached_queries = { query = '01', probe = '01 ???? 00 ???? 00', reply = '03' }", "one run"},
+           {"cached_queries = { query = '01', probe = '01', reply = '03', copy = 'word' }", "needs ??"},
+           {"cached_queries = { query = '01', probe = '01', reply = '03', challenge = 'gamespy4' }", "fefd"},
            {"exchange = true\nquerys = '01'", "queries"}}) {
     EXPECT_THAT([&text = text] { parse_text("game", text); },
                 testing::ThrowsMessage<Error>(testing::HasSubstr(expected)))

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+
+#include "base/address.h"
+#include "base/huge_array.h"
+#include "base/keyed_hash.h"
+#include "filter/limits/token_bucket.h"
+#include "rules/model/profile.h"
+
+namespace seawall::filter {
+
+/// The state of one port whose query budget has been contended. All workers share it. Accesses are relaxed: a race
+/// costs one probe or one charge.
+struct FloodedPort {
+  struct ProbeState {
+    std::atomic<Instant> send_time;
+    std::atomic<bool> awaits_challenge;  ///< The last probe had no cookie.
+  };
+
+  std::atomic<uint64_t> key_hash;
+  TokenBucket offered_queries;  ///< Has the rate of the budget, and is charged with every query.
+  TokenBucket reply_bytes;      ///< The port's share of the site's limit.
+  std::atomic<Instant> next_scan_time;
+  std::atomic<Instant> reply_expiry;  ///< Of one of the cached replies.
+  std::atomic<Instant> pause_end;     ///< Of the pause, in which the server gets only the queries of known addresses.
+  std::atomic<uint32_t> pause_epoch;
+  std::array<ProbeState, rules::kPatternCountMax> probes;  ///< By QueryKey::query_index.
+};
+
+/// A set-associative table of FloodedPort.
+class FloodedPortTable {
+ public:
+  static constexpr size_t kPortCount = 4096;
+
+  explicit FloodedPortTable(const KeyedHash& hash) : hash_(hash) {}
+
+  /// Returns null if the port is absent, and either `may_insert` is false or every port of its set has a load.
+  FloodedPort* find_port(const Endpoint& server, bool may_insert, BucketTime now) const {
+    const uint64_t key_hash = hash_(std::array{server.address.high, server.address.low, uint64_t{server.port}}) | 1;
+    Set& set = sets_[reduce_to_range(key_hash, sets_.size())];
+    for (FloodedPort& port : set) {
+      if (port.key_hash.load(std::memory_order_relaxed) == key_hash) return &port;
+    }
+    if (!may_insert) return nullptr;
+    for (FloodedPort& port : set) {
+      if (port.offered_queries.get_debt(now) != 0) continue;
+      port.key_hash.store(key_hash, std::memory_order_relaxed);
+      port.pause_epoch.store(UINT32_MAX, std::memory_order_relaxed);
+      return &port;
+    }
+    return nullptr;
+  }
+
+  void prefault_memory() const { sets_.prefault(); }
+
+ private:
+  static constexpr size_t kWayCount = 4;
+  using Set = std::array<FloodedPort, kWayCount>;
+
+  const KeyedHash& hash_;
+  HugeArray<Set> sets_{kPortCount / kWayCount};
+};
+
+}  // namespace seawall::filter

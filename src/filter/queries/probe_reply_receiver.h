@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "filter/counters.h"
+#include "filter/shared_state.h"
+
+namespace seawall::filter {
+
+/// Verifies the replies that trackers report, and stores them in the ReplyCache, whose only writer it is.
+class ProbeReplyReceiver {
+ public:
+  explicit ProbeReplyReceiver(SharedState& state) : state_(state) { state_.query_cache.has_receiver = true; }
+
+  /// Ignores `reply` unless it answers a recent probe of any filter.
+  void receive_reply(const ProbeReply& reply, const rules::RuleSet& rules, Instant now);
+
+  /// Removes the replies of each port that `rules` close, give to another server or describe differently.
+  void apply_rules(const rules::RuleSet& rules);
+
+  // Any thread may call these.
+  uint64_t get_accepted_count() const { return accepted_count_.get(); }
+  uint64_t get_rejected_count() const { return rejected_count_.get(); }
+
+ private:
+  /// What a slot was written for.
+  struct Origin {
+    QueryKey key;
+    std::string server_name;
+    rules::CachedQuery query;
+  };
+
+  /// Returns false if `reply` matches no probe of `origin`.
+  bool try_store_reply(const ProbeReply& reply, Origin origin, Instant now);
+
+  SharedState& state_;
+  uint64_t rule_version_ = 0;
+  absl::flat_hash_map<ReplyCache::Slot*, Origin> origins_;
+  /// By the hash of a server. They bound the rate at which a forger can guess a probe's source.
+  HugeArray<TokenBucket> guess_buckets_{16384};
+  Counter accepted_count_;
+  Counter rejected_count_;
+};
+
+}  // namespace seawall::filter

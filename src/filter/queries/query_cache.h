@@ -1,0 +1,32 @@
+#pragma once
+
+#include <atomic>
+
+#include "config/rotating_key.h"
+#include "filter/queries/flooded_port_table.h"
+#include "filter/queries/reflection_limiter.h"
+#include "filter/queries/reply_cache.h"
+
+namespace seawall::filter {
+
+/// What the workers of a filter share to answer the queries of flooded servers. See docs/query-cache.md.
+struct QueryCache {
+  QueryCache(const KeyedHash& hash, RotatingKey key)
+      : probe_key(std::move(key)), replies(hash), ports(hash), limiter(hash) {}
+
+  void prefault_memory() const {
+    ports.prefault_memory();
+    limiter.prefault_memory();
+  }
+
+  /// A ProbeReplyReceiver sets it before the workers start. Without one, no probe would get a reply.
+  bool has_receiver = false;
+  /// Until this time some port is, or has recently been, flooded. Later, uncontended queries need no look-up.
+  std::atomic<Instant> active_until = Instant::min();
+  RotatingKey probe_key;
+  ReplyCache replies;
+  FloodedPortTable ports;
+  ReflectionLimiter limiter;
+};
+
+}  // namespace seawall::filter

@@ -1,0 +1,208 @@
+#include "filter/queries/query_responder.h"
+
+#include "packet/ip_builder.h"
+
+namespace seawall::filter {
+namespace {
+
+using namespace std::chrono_literals;
+using rules::CachedQuery;
+using rules::QueryChallenge;
+
+/// A port is flooded while its queries exceed the budget by this much, as a contended budget is.
+constexpr BucketTime kFloodDebt = kBucketSecond * 3 / 10;
+/// Longer than a cookie is valid, so that its query is still answered after a flood has ended.
+constexpr Duration kActiveDuration = 10s;
+constexpr Duration kScanInterval = 2ms;
+/// A reply is renewed from this age on. Each filter adds its own jitter, so that usually one of them probes.
+constexpr Duration kRenewalAge = 1500ms;
+constexpr Duration kRenewalJitter = 500ms;
+constexpr Duration kProbeInterval = 1s;
+/// A server that limits its own replies, as Quake 3 does to one per 100 ms, would drop the probes along with the flood.
+/// So all filters pause the flood at the start of each epoch in which it still contends the budget.
+constexpr Duration kPauseDuration = 300ms;
+constexpr Duration kPausedProbeInterval = 60ms;
+
+Endpoint get_server(const Packet& query) { return {query.destination, query.destination_port}; }
+
+}  // namespace
+
+void GeneratedPacket::prepend_link_header(ByteView query_datagram) {
+  const ByteView header(query_datagram.data(), query->ip_header);
+  SEAWALL_ASSERT(header.size() <= kLinkHeaderSizeMax);
+  datagram = {datagram.data() - header.size(), header.size() + datagram.size()};
+  std::ranges::copy(header, datagram.data());
+}
+
+void QueryResponder::begin_batch(const BatchContext& context) {
+  rules_ = context.rules;
+  now_ = context.now;
+  filters_in_use_ = context.filters_in_use;
+  const rules::SiteLimits& limits = rules_->get_spec().site;
+  is_enabled_ = cache_.has_receiver && limits.query_reply_bytes_per_second != 0 &&
+                limits.query_reply_address_bytes_per_second != 0;
+  is_active_ = now_ < cache_.active_until.load(std::memory_order_relaxed);
+}
+
+bool QueryResponder::try_answer_at_port(Candidate& candidate, bool is_contended) {
+  const Packet& query = *candidate.packet;
+  FloodedPort* port = cache_.ports.find_port(get_server(query), is_contended, to_bucket_time(now_));
+  if (port == nullptr || query.fragment != Fragment::kNone || !is_valid_source(query.source) ||
+      rules_->find_prefix(query.destination)->mode != rules::Mode::kEnforce) {
+    return false;
+  }
+  const bool is_flooded = add_offered_query(candidate, *port);
+  if (is_flooded) scan_probes(candidate, *port, is_contended);
+  if (const std::optional<Reason> reason = answer_query(candidate, *port, is_flooded)) {
+    candidate.reason = *reason;
+    return true;
+  }
+  if (is_flooded && now_ < port->pause_end.load(std::memory_order_relaxed)) {
+    candidate.query_state = QueryState::kPaused;
+  } else if (now_ < port->reply_expiry.load(std::memory_order_relaxed)) {
+    candidate.query_state = QueryState::kBesideAnswers;
+  }
+  return false;
+}
+
+bool QueryResponder::add_offered_query(const Candidate& candidate, FloodedPort& port) const {
+  const BucketTime now = to_bucket_time(now_);
+  const bool is_flooded = port.offered_queries.get_debt(now) > kFloodDebt;
+  port.offered_queries.try_take(now, compute_cost(candidate.rate, filters_in_use_), kBucketSecond);
+  return is_flooded;
+}
+
+void QueryResponder::scan_probes(const Candidate& candidate, FloodedPort& port, bool is_contended) {
+  if (Instant due_time = port.next_scan_time.load(std::memory_order_relaxed);
+      now_ < due_time ||
+      !port.next_scan_time.compare_exchange_strong(due_time, now_ + kScanInterval, std::memory_order_relaxed)) {
+    return;
+  }
+  if (cache_.active_until.load(std::memory_order_relaxed) < now_ + kActiveDuration) {
+    cache_.active_until.store(now_ + kActiveDuration + 1s, std::memory_order_relaxed);
+  }
+  const rules::Profile& profile = *candidate.service->profile;
+  const std::span<const CachedQuery> queries = profile.get_cached_queries();
+  const uint32_t epoch = ProbeToken::to_epoch(get_tick());
+  const uint64_t random = state_.flow_hash(candidate.flow_hash, now_.time_since_epoch().count());
+  const Duration renewal_age = kRenewalAge + Duration(state_.flow_hash(epoch, 0) % kRenewalJitter.count());
+  for (size_t index = 0; index < queries.size(); ++index) {
+    const CachedQuery& query = queries[index];
+    if (!profile.is_query(query.probe, query.probe.size())) continue;
+    const QueryKey key{get_server(*candidate.packet), index};
+    const ReplyCache::Slot* slot = cache_.replies.find_slot(key);
+    if (port.pause_epoch.exchange(epoch, std::memory_order_relaxed) != epoch && is_contended) {
+      port.pause_end.store(now_ + kPauseDuration, std::memory_order_relaxed);
+    }
+    if (slot != nullptr && now_ < slot->get_reply_time() + renewal_age) {
+      port.reply_expiry.store(slot->get_reply_time() + ReplyCache::kLifetime, std::memory_order_relaxed);
+      continue;
+    }
+
+    FloodedPort::ProbeState& probe = port.probes[index];
+    const Instant send_time = probe.send_time.load(std::memory_order_relaxed);
+    const bool has_cookie = slot != nullptr && probe.awaits_challenge.load(std::memory_order_relaxed) &&
+                            slot->get_challenge_time() >= send_time && now_ < send_time + kProbeInterval;
+    const bool is_paused = now_ < port.pause_end.load(std::memory_order_relaxed);
+    if (!has_cookie && now_ < send_time + (is_paused ? kPausedProbeInterval : kProbeInterval)) continue;
+    if (charger_.charge_attempt(candidate, Rank::kVerified) != Reason::kQuery) return;
+    probe.send_time.store(now_, std::memory_order_relaxed);
+    probe.awaits_challenge.store(!has_cookie, std::memory_order_relaxed);
+    const ProbeToken token = has_cookie ? slot->get_challenged_token()
+                                        : ProbeToken::compute(cache_.probe_key.get_keys().current, key, epoch, random);
+    probe_count_.add(1);
+    return generate_packet(candidate, token.get_source(candidate.packet->is_ipv4()), key.server,
+                           build_probe(query, token, has_cookie ? std::optional(slot->get_cookie()) : std::nullopt));
+  }
+}
+
+std::optional<Reason> QueryResponder::answer_query(const Candidate& candidate, FloodedPort& port, bool is_flooded) {
+  const Packet& packet = *candidate.packet;
+  const ByteView payload = packet.get_payload();
+  if (const std::optional<ByteView> session_id = match_gamespy4_handshake(payload); session_id && is_flooded) {
+    return answer_gamespy4_handshake(candidate, port, *session_id);
+  }
+  const std::span<const CachedQuery> queries = candidate.service->profile->get_cached_queries();
+  for (size_t index = 0; index < queries.size(); ++index) {
+    const CachedQuery& query = queries[index];
+    const std::optional<ByteView> copied_bytes = match_query(query, payload);
+    if (!copied_bytes) continue;
+    const QueryKey key{get_server(packet), index};
+    const ReplyCache::Slot* slot = cache_.replies.find_slot(key);
+    if (slot == nullptr || !slot->is_fresh(now_)) return std::nullopt;
+
+    const bool is_a2s = query.challenge == QueryChallenge::kA2s && is_a2s_request(packet);
+    const bool is_verified =
+        is_a2s ? state_.challenge.verify_answer(packet, get_tick())
+               : query.challenge == QueryChallenge::kGameSpy4 &&
+                     state_.challenge.verify_positive_cookie(packet, read_gamespy4_cookie(payload), get_tick());
+    // A query that the server would challenge gets no reply here either.
+    const bool needs_cookie = query.challenge == QueryChallenge::kGameSpy4 ||
+                              slot->get_reply_time() < slot->get_challenge_time() + ReplyCache::kLifetime;
+    if (!is_verified && !is_flooded) return std::nullopt;
+    std::optional<Reason> reason;
+    if (QueryPayload reply;
+        (is_verified || !needs_cookie) && cache_.replies.read_reply(key, *copied_bytes, now_, reply)) {
+      reason = send_reply(candidate, port, reply, is_verified);
+    }
+    // A challenge is no larger than its query, so it needs no limit on reflection.
+    const bool is_challenged = reason != Reason::kAnswered && is_a2s && !is_verified &&
+                               candidate.service->limits->tcp_challenge &&
+                               charger_.try_charge_challenge(candidate, Rank::kFirstAttempt);
+    return is_challenged ? Reason::kChallenged : reason;
+  }
+  return std::nullopt;
+}
+
+std::optional<Reason> QueryResponder::answer_gamespy4_handshake(const Candidate& candidate, FloodedPort& port,
+                                                                ByteView session_id) {
+  // The server would ignore the filters' cookie, so the cache must have every reply that the client may ask for.
+  const std::span<const CachedQuery> queries = candidate.service->profile->get_cached_queries();
+  bool has_reply = false;
+  for (size_t index = 0; index < queries.size(); ++index) {
+    if (queries[index].challenge != QueryChallenge::kGameSpy4) continue;
+    const ReplyCache::Slot* slot = cache_.replies.find_slot({get_server(*candidate.packet), index});
+    if (slot == nullptr || !slot->is_fresh(now_)) return std::nullopt;
+    has_reply = true;
+  }
+  if (!has_reply) return std::nullopt;
+  const uint32_t cookie = state_.challenge.compute_positive_cookie(*candidate.packet, get_tick());
+  return send_reply(candidate, port, build_gamespy4_challenge(session_id, cookie), /*is_verified=*/false);
+}
+
+std::optional<Reason> QueryResponder::send_reply(const Candidate& candidate, FloodedPort& port,
+                                                 const QueryPayload& payload, bool is_verified) {
+  using Result = ReflectionLimiter::Result;
+  const Packet& query = *candidate.packet;
+  // No browser has the port of a service, which might answer the reply and so start a loop.
+  if (rules::is_reflector_port(query.source_port)) return Reason::kReflectionLimit;
+  const size_t size = (query.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize) + kUdpHeaderSize + payload.size();
+  const Result result = cache_.limiter.charge_reply({query.source, size, is_verified}, port.reply_bytes,
+                                                    rules_->get_spec().site, filters_in_use_, to_bucket_time(now_));
+  // The server would send the same reply to the victim. Above the site's limit, ranks select the queries instead.
+  if (result == Result::kDestinationLimit) return Reason::kReflectionLimit;
+  if (result == Result::kSiteLimit) {
+    site_limit_count_.add(1);
+    return std::nullopt;
+  }
+  reply_byte_count_.add(size);
+  generate_packet(candidate, get_server(query), {query.source, query.source_port}, payload);
+  return Reason::kAnswered;
+}
+
+void QueryResponder::generate_packet(const Candidate& candidate, const Endpoint& source, const Endpoint& destination,
+                                     const QueryPayload& payload) {
+  if (packet_count_ == packets_.size()) packets_.emplace_back();
+  GeneratedPacket& packet = packets_[packet_count_++];
+  packet.query = candidate.packet;
+  packet.flow_hash = candidate.flow_hash;
+  const std::span<uint8_t> output = std::span(packet.buffer).subspan(GeneratedPacket::kLinkHeaderSizeMax);
+  packet.datagram = output.first(write_ip_packet({.source = source.address,
+                                                  .destination = destination.address,
+                                                  .source_port = source.port,
+                                                  .destination_port = destination.port,
+                                                  .payload = {payload.data(), payload.size()}},
+                                                 output));
+}
+
+}  // namespace seawall::filter

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "filter/admission/budget_charger.h"
+#include "filter/counters.h"
+#include "filter/queries/query_cache.h"
+
+namespace seawall::filter {
+
+/// A reply or a probe that a worker is to send to the next hop.
+struct GeneratedPacket {
+  static constexpr size_t kLinkHeaderSizeMax = 64;
+
+  const Packet* query = nullptr;  ///< The packet of the batch that caused it.
+  uint64_t flow_hash = 0;
+  std::span<uint8_t> datagram;  ///< In `buffer`. It is only the IP packet until prepend_link_header.
+  std::array<uint8_t, kLinkHeaderSizeMax + kIpv6HeaderSize + kUdpHeaderSize + QueryPayload::static_capacity> buffer;
+
+  /// Copies the VXLAN and Ethernet headers from `query_datagram`, which contains `query`.
+  void prepend_link_header(ByteView query_datagram);
+};
+
+/// One worker's part of the query cache: it answers the queries of flooded ports, and probes their servers.
+class QueryResponder {
+ public:
+  QueryResponder(SharedState& state, BudgetCharger& charger)
+      : state_(state), cache_(state.query_cache), charger_(charger) {}
+
+  /// `context.rules` must not be null.
+  void begin_batch(const BatchContext& context);
+
+  /// `candidate` is a query whose load has been added. Returns true if it has its reason. Otherwise it needs ordinary
+  /// admission, for which its `query_state` is set.
+  bool try_answer_query(Candidate& candidate) {
+    const bool is_contended = charger_.is_contended(candidate);
+    return is_enabled_ && (is_contended || is_active_) && try_answer_at_port(candidate, is_contended);
+  }
+
+  /// Completes the packets that a batch has generated. `get_datagram(query)` returns the datagram that contains
+  /// `query`.
+  template <typename GetDatagram>
+  void prepend_link_headers(GetDatagram get_datagram) {
+    for (; completed_count_ < packet_count_; ++completed_count_) {
+      GeneratedPacket& packet = packets_[completed_count_];
+      packet.prepend_link_header(get_datagram(*packet.query));
+    }
+  }
+
+  /// Calls `visit` with each completed packet, and frees them all. Their memory is intact until the next batch.
+  template <typename Visit>
+  void take_packets(Visit visit) {
+    for (size_t index = 0; index < completed_count_; ++index) visit(packets_[index]);
+    packet_count_ = completed_count_ = 0;
+  }
+
+  // Any thread may call these.
+  uint64_t get_probe_count() const { return probe_count_.get(); }
+  uint64_t get_reply_byte_count() const { return reply_byte_count_.get(); }
+  uint64_t get_site_limit_count() const { return site_limit_count_.get(); }
+
+ private:
+  bool try_answer_at_port(Candidate& candidate, bool is_contended);
+  /// Charges the query to the port. Returns whether the port is flooded.
+  bool add_offered_query(const Candidate& candidate, FloodedPort& port) const;
+  /// Sends at most one probe that is due.
+  void scan_probes(const Candidate& candidate, FloodedPort& port, bool is_contended);
+  /// Returns the reason of the query, or nothing if the cache cannot answer it.
+  std::optional<Reason> answer_query(const Candidate& candidate, FloodedPort& port, bool is_flooded);
+  std::optional<Reason> answer_gamespy4_handshake(const Candidate& candidate, FloodedPort& port, ByteView session_id);
+  std::optional<Reason> send_reply(const Candidate& candidate, FloodedPort& port, const QueryPayload& payload,
+                                   bool is_verified);
+  void generate_packet(const Candidate& candidate, const Endpoint& source, const Endpoint& destination,
+                       const QueryPayload& payload);
+  Tick get_tick() const { return state_.table.get_clock().tick; }
+
+  SharedState& state_;
+  QueryCache& cache_;
+  BudgetCharger& charger_;
+  const rules::RuleSet* rules_ = nullptr;
+  Instant now_;
+  uint32_t filters_in_use_ = 1;
+  bool is_enabled_ = false;
+  bool is_active_ = false;
+  /// The first packet_count_ are in use. It only grows, and its elements never move.
+  std::deque<GeneratedPacket> packets_;
+  size_t packet_count_ = 0;
+  size_t completed_count_ = 0;
+  Counter probe_count_;
+  Counter reply_byte_count_;
+  Counter site_limit_count_;
+};
+
+}  // namespace seawall::filter

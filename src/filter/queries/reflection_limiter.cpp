@@ -1,0 +1,50 @@
+#include "filter/queries/reflection_limiter.h"
+
+namespace seawall::filter {
+namespace {
+
+constexpr uint64_t kAddressesPerNetwork = 16;
+
+/// A port keeps its part of the site's limit beside heavier floods while it needs less than this fraction.
+constexpr uint64_t kPortShareDivisor = 3;
+
+// The debts of the site's bucket up to which each kind of reply is sent, so that the later kinds go first.
+constexpr BucketTime kHeavyPortTolerance = kBucketSecond / 2;
+constexpr BucketTime kLightPortTolerance = kBucketSecond * 3 / 4;
+constexpr BucketTime kVerifiedTolerance = kBucketSecond;
+
+}  // namespace
+
+TokenBucket& ReflectionLimiter::find_bucket(const Address& address, int ipv4_length, int ipv6_length,
+                                            bool is_verified) const {
+  const uint64_t prefix =
+      address.is_ipv4() ? address.to_ipv4() >> (32 - ipv4_length) : address.high >> (64 - ipv6_length);
+  const uint64_t kind = (address.is_ipv4() ? ipv4_length : ipv6_length) * 2 + static_cast<int>(is_verified);
+  return buckets_[reduce_to_range(hash_(prefix, kind), buckets_.size())];
+}
+
+ReflectionLimiter::Result ReflectionLimiter::charge_reply(const Reply& reply, TokenBucket& port_share,
+                                                          const rules::SiteLimits& limits, uint32_t filters_in_use,
+                                                          BucketTime now) {
+  // Spoofed queries cannot spend the buckets of verified ones.
+  TokenBucket& address_bucket = find_bucket(reply.destination, 32, 64, reply.is_verified);
+  TokenBucket& network_bucket = find_bucket(reply.destination, 24, 48, reply.is_verified);
+  if (address_bucket.get_debt(now) > kBucketSecond || network_bucket.get_debt(now) > kBucketSecond) {
+    return Result::kDestinationLimit;
+  }
+  const BucketTime site_cost = compute_cost(limits.query_reply_bytes_per_second, filters_in_use, reply.size);
+  // A heavy port keeps its bucket in debt, also while its replies are refused.
+  port_share.try_take(now, site_cost * kPortShareDivisor, kBucketSecond / 2);
+  const BucketTime tolerance = reply.is_verified                              ? kVerifiedTolerance
+                               : port_share.get_debt(now) < kBucketSecond / 4 ? kLightPortTolerance
+                                                                              : kHeavyPortTolerance;
+  if (!site_bucket_.try_take(now, site_cost, tolerance)) return Result::kSiteLimit;
+  // One browser's queries may all reach this filter, so a verified address has the whole rate here.
+  const BucketTime address_cost =
+      compute_cost(limits.query_reply_address_bytes_per_second, reply.is_verified ? 1 : filters_in_use, reply.size);
+  address_bucket.take(now, address_cost);
+  network_bucket.take(now, address_cost / kAddressesPerNetwork + 1);
+  return Result::kAllowed;
+}
+
+}  // namespace seawall::filter
