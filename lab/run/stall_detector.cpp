@@ -35,7 +35,7 @@ StallDetector::StallDetector(Checker& checker) {
     std::future<bool> is_real_time = promise.get_future();
     threads_.emplace_back([&checker, cpu, promise = std::move(promise)](const std::stop_token& stop) mutable {
       pthread_setname_np(pthread_self(), "lab-stall");
-      const sched_param priority{.sched_priority = 2};  // Above the nodes' BFD threads.
+      const sched_param priority{.sched_priority = 2};  // Above the filters' workers.
       const bool is_granted = pthread_setschedparam(pthread_self(), SCHED_FIFO, &priority) == 0;
       pin_thread(cpu);
       promise.set_value(is_granted);

@@ -30,7 +30,8 @@ struct Context {
   uint32_t filters_in_use = 1;
   uint32_t usable_tracker_count = 1;
   bool is_serving = false;  ///< False while the node is starting or draining.
-  /// Routers spread the load evenly, so the other filters' workers are then probably busy too.
+  /// A worker uses over an eighth of a core. Routers spread the load evenly, so those of the other filters probably do
+  /// too.
   bool has_busy_worker = false;
   /// Messages to one target arrive in order, or are lost.
   std::function<void(NodeId target, const EncodedMessage& message)> send_encoded;

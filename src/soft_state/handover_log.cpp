@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 namespace seawall::soft_state {
 namespace {
@@ -33,6 +34,7 @@ void HandoverLog::append_flows(std::vector<Hint> flows, const Context& context) 
   if (count < flows.size()) drop_flood_flows(flows, count);
   rate_clock_ += flow_interval * std::ssize(flows);
   flow_count_ += count;
+  ++unstreamed_chunk_count_;
   chunks_.push_back({context.now, count, std::make_shared<Bytes>(encode_message(HintList{std::move(flows)}))});
 }
 
@@ -47,19 +49,33 @@ void HandoverLog::send_flows(const Context& context) {
   const size_t flow_count_max = kSiteFlowCountMax / context.filters_in_use;
   while (!chunks_.empty() && (flow_count_ > flow_count_max || context.now - chunks_.front().time > kRetention)) {
     flow_count_ -= chunks_.front().flow_count;
+    unstreamed_chunk_count_ -= chunks_.front().is_streamed ? 0 : 1;
     chunks_.pop_front();
   }
-  if (!is_streaming(context.now)) return;
+  if (!is_send_due(context)) return;
+  const Instant previous_send_time = std::exchange(send_time_, context.now);
   const size_t burst_size = (context.has_busy_worker ? kBusySiteBurstSize : kSiteBurstSize) / context.filters_in_use;
   auto chunk = chunks_.end();
-  for (size_t count = 0; chunk != chunks_.begin() && count < burst_size;) {
+  for (size_t count = 0; unstreamed_chunk_count_ > 0 && count < burst_size;) {
     --chunk;
-    if ((context.other_filters & ~chunk->recipients).any()) count += chunk->flow_count;
+    if (chunk->is_streamed) continue;
+    --unstreamed_chunk_count_;
+    if (chunk->time <= previous_send_time) count += chunk->flow_count;
   }
   for (; chunk != chunks_.end(); ++chunk) {
+    if (std::exchange(chunk->is_streamed, true)) continue;
     context.send_encoded_message(context.other_filters & ~chunk->recipients, chunk->message);
-    chunk->recipients |= context.other_filters;
   }
+}
+
+/// A send costs both sides about 35 us per target, however few flows it has.
+bool HandoverLog::is_send_due(const Context& context) const {
+  constexpr int kAgeDivisor = 16;
+  constexpr Duration kIntervalPerFilterMax = std::chrono::milliseconds(4);
+  if (!is_streaming(context.now)) return false;
+  const Duration interval = std::min((send_time_ - streaming_start_) / kAgeDivisor,
+                                     kIntervalPerFilterMax * static_cast<int>(context.other_filters.count()));
+  return !context.has_busy_worker || context.now >= send_time_ + interval;
 }
 
 std::vector<Hint> HandoverLog::list_flows() const {

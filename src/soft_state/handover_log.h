@@ -18,7 +18,7 @@ class HandoverLog {
   static constexpr size_t kSiteFlowCountMax = 1'000'000;
   /// The same beside busy workers. Every filter spends about 0.2 us on each flow, perhaps on its worker's core.
   static constexpr size_t kBusySiteFlowCountMax = 250'000;
-  /// All filters together send a target about this many flows per call of send_flows.
+  /// All filters together send a target about this many older flows per call of send_flows.
   static constexpr size_t kSiteBurstSize = 1500;
   /// The same beside busy workers, where the calls are up to four times as far apart.
   static constexpr size_t kBusySiteBurstSize = 4000;
@@ -26,12 +26,13 @@ class HandoverLog {
   /// Keeps at most this filter's share of kSiteFlowCountMax per kRetention, because every other filter pays for each
   /// streamed flow. Beyond that it drops the flows of the busiest servers, and then the worst ranks.
   void append_flows(std::vector<Hint> flows, const Context& context);
-  void start_streaming(Instant now) { streaming_end_ = now + kStreamingDuration; }
-  bool is_streaming(Instant now) const { return now < streaming_end_; }
+  void start_streaming(Instant now) { streaming_start_ = send_time_ = now; }
+  bool is_streaming(Instant now) const { return now < streaming_start_ + kStreamingDuration; }
   /// Sends every retained flow to `targets` at once, even if they have been sent it before.
   void send_all_flows(const NodeSet& targets, const Context& context);
   /// Drops the oldest flows and, while streaming, sends each filter those that it has not been sent. A
-  /// backlog takes several calls, and its newest flows go first.
+  /// backlog takes several calls, and its newest flows go first. Beside busy workers, the sends grow less frequent
+  /// with the time since start_streaming, because routers usually change their routes within milliseconds.
   void send_flows(const Context& context);
   std::vector<Hint> list_flows() const;
 
@@ -41,13 +42,18 @@ class HandoverLog {
     size_t flow_count;
     EncodedMessage message;
     NodeSet recipients;
+    bool is_streamed = false;
   };
 
+  bool is_send_due(const Context& context) const;
+
   std::deque<Chunk> chunks_;
+  size_t unstreamed_chunk_count_ = 0;
   size_t flow_count_ = 0;
   /// Advances with each appended flow, and never beyond the present.
   Instant rate_clock_ = Instant::min();
-  Instant streaming_end_ = Instant::min();
+  Instant streaming_start_ = Instant::min();
+  Instant send_time_ = Instant::min();
 };
 
 }  // namespace seawall::soft_state

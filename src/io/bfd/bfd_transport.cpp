@@ -17,6 +17,7 @@
 #include "base/error.h"
 #include "io/bfd/bfd_socket.h"
 #include "io/clock.h"
+#include "io/thread/thread_priority.h"
 
 namespace seawall {
 namespace {
@@ -185,8 +186,7 @@ class BfdTransport::Implementation {
   void run_loop(const std::stop_token& stop_token) {
     pthread_setname_np(pthread_self(), "bfd");
     // Real-time priority keeps busy cores from delaying the thread. Without the privilege it keeps normal priority.
-    const sched_param priority{.sched_priority = 1};
-    pthread_setschedparam(pthread_self(), SCHED_FIFO, &priority);
+    if (!set_real_time_priority(RealTimePriority::kBfd)) set_real_time_priority(RealTimePriority::kPacket);
 
     const std::stop_callback wake_on_stop(stop_token, [this] { wake_thread(); });
     while (!stop_token.stop_requested()) wait_for_input(exchange_packets(false));

@@ -67,6 +67,11 @@ void configure_thread(const char* name, ThreadPriority priority) {
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
+bool set_real_time_priority(RealTimePriority priority) {
+  const sched_param parameters{.sched_priority = static_cast<int>(priority)};
+  return sched_setscheduler(0, priority == RealTimePriority::kNone ? SCHED_OTHER : SCHED_FIFO, &parameters) == 0;
+}
+
 std::vector<unsigned> list_allowed_cores() {
   cpu_set_t set;
   if (sched_getaffinity(0, sizeof(set), &set) != 0) throw_system_error("cannot read the CPU affinity");

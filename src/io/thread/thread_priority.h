@@ -19,6 +19,13 @@ enum class ThreadPriority : uint8_t {
 /// cannot return from kNormal to kControl: control threads must then be started by a control thread.
 void configure_thread(const char* name, ThreadPriority priority);
 
+/// In ascending order of precedence.
+enum class RealTimePriority : uint8_t { kNone, kPacket, kBfd };
+
+/// Lets the calling thread preempt every thread of a lower `priority` at once. kNone restores its ThreadPriority.
+/// Returns false, and changes nothing, if that exceeds RLIMIT_RTPRIO.
+bool set_real_time_priority(RealTimePriority priority);
+
 /// Returns the cores that the calling thread may use.
 std::vector<unsigned> list_allowed_cores();
 

@@ -27,7 +27,7 @@ using replication::Replica;
 constexpr std::chrono::milliseconds kWorkerPollInterval{4};
 /// A wake-up costs as much as 300 packets, so a busy filter reads its messages only this often, unless they are so
 /// many that it could fall behind. See journal/fixed-cost.md.
-constexpr std::chrono::milliseconds kCoalescingInterval{7};
+constexpr std::chrono::milliseconds kCoalescingInterval{10};
 constexpr size_t kCoalescedBytesMax = size_t{128} << 10;
 constexpr std::chrono::seconds kImageFlushTimeout{10};
 constexpr uint64_t kFlushFailureCountMax = 3;
@@ -258,7 +258,7 @@ size_t ReplicaHost::deliver_messages(Channel channel) {
 }
 
 bool ReplicaHost::is_busy_filter(Instant now) const {
-  return state_.get_node().role == Role::kFilter && workers_.has_busy_worker() &&
+  return state_.get_node().role == Role::kFilter && workers_.get_highest_load() != WorkerLoad::kLow &&
          workers_.get_health_deadline(Health::kReady) > now + replication::kCurrentLease / 2;
 }
 

@@ -100,7 +100,7 @@ class ReplicaHost final : private replication::Environment {
   bool flush_disk_image();
   /// Returns the size of the messages.
   size_t deliver_messages(Channel channel);
-  /// Returns true on a filter that has a busy worker and over half of its lease left.
+  /// Returns true on a filter whose workers' load is not low, and that has over half of its lease left.
   bool is_busy_filter(Instant now) const;
   bool is_overloaded_tracker(Instant now) const;
   void poll_workers();

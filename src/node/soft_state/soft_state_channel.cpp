@@ -51,14 +51,23 @@ void SoftStateChannel::run_loop(const std::stop_token& stop_token) {
       workers_.set_loading_hints(handler_.is_loading());
       on_health_change_();
     }
-    handler_.get_wakeup().wait(timeout, network_.get_descriptor(kChannel));
-    Duration interval = kIterationIntervalMin;
-    if (handler_.is_streaming(context_.now)) {
-      const Duration share = context_.has_busy_worker ? kBusyIntervalPerFilter : kIntervalPerFilter;
-      interval = std::max(interval, share * static_cast<int>(context_.other_filters.count()));
-    }
-    std::this_thread::sleep_for(context_.now + interval - read_clock());
+    wait_for_work(timeout);
   }
+}
+
+void SoftStateChannel::wait_for_work(Duration timeout) {
+  const auto filter_count = static_cast<int>(context_.other_filters.count());
+  const bool is_streaming = handler_.is_streaming(context_.now);
+  const Duration share = workers_.get_highest_load() == WorkerLoad::kHigh ? kBusyIntervalPerFilter : kIntervalPerFilter;
+  const Duration interval_min =
+      std::max<Duration>(kIterationIntervalMin, is_streaming ? share * filter_count : Duration{});
+  if (is_streaming && context_.has_busy_worker && !handler_.is_loading()) {
+    // Messages arrive all the time, so only a worker's notification ends the wait early.
+    handler_.get_wakeup().wait(std::max<Duration>(timeout, kBusyIntervalPerFilter * filter_count));
+  } else {
+    handler_.get_wakeup().wait(timeout, network_.get_descriptor(kChannel));
+  }
+  std::this_thread::sleep_for(context_.now + interval_min - read_clock());
 }
 
 void SoftStateChannel::update_context(const WorkerState& state) {
@@ -74,7 +83,7 @@ void SoftStateChannel::update_context(const WorkerState& state) {
   context_.usable_tracker_count = std::max<uint32_t>(state.lease.usable_trackers.count(), 1);
   router_count_ = state.lease.router_count;
   context_.is_serving = state.lease.is_serving;
-  context_.has_busy_worker = workers_.has_busy_worker();
+  context_.has_busy_worker = workers_.get_highest_load() != WorkerLoad::kLow;
 }
 
 void SoftStateChannel::deliver_messages() {

@@ -25,6 +25,7 @@ class SoftStateChannel {
 
  private:
   void run_loop(const std::stop_token& stop_token);
+  void wait_for_work(Duration timeout);
   void update_context(const WorkerState& state);
   void deliver_messages();
   void dispatch_message(NodeId source, const soft_state::Message& message);

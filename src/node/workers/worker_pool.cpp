@@ -11,6 +11,7 @@
 
 #include "io/clock.h"
 #include "io/thread/thread_priority.h"
+#include "node/workers/real_time_budget.h"
 #include "replication/model/timing.h"
 
 namespace seawall {
@@ -42,7 +43,10 @@ constexpr std::chrono::milliseconds kLoadSampleInterval{100};
 class WorkerPool::Worker final : public WorkerHandle {
  public:
   Worker(WorkerPool& pool, size_t index)
-      : sessions(pool.node_.role == Role::kTracker ? kSessionQueueCapacity : 1), pool_(pool), index_(index) {}
+      : sessions(pool.node_.role == Role::kTracker ? kSessionQueueCapacity : 1),
+        may_use_real_time_(pool.node_.role == Role::kFilter && !pool.node_.cores.empty()),
+        pool_(pool),
+        index_(index) {}
 
   size_t get_index() const override { return index_; }
   /// Relaxed: the join that follows the flag orders everything else.
@@ -61,6 +65,7 @@ class WorkerPool::Worker final : public WorkerHandle {
     progress.heartbeat.store(now, std::memory_order_relaxed);
     if (packet_count != 0) progress.last_packet.store(now, std::memory_order_relaxed);
     if (now - load_sample_time_ >= kLoadSampleInterval) sample_load(now);
+    if (may_use_real_time_ && real_time_budget_.is_sample_due(now)) update_priority(now, state.lease);
     view_ = {.now = now,
              .rules = state.rules.get(),
              .rule_version = state.rule_version,
@@ -103,7 +108,7 @@ class WorkerPool::Worker final : public WorkerHandle {
     std::atomic<Instant> last_unspread_copy = Instant::min();
     std::atomic<Instant> backlog_end = Instant::min();
     std::atomic<Duration> backlog_age{};  ///< The replication thread resets it.
-    std::atomic<bool> is_busy = false;    ///< Relaxed: it only selects an interval.
+    std::atomic<WorkerLoad> load{};       ///< Relaxed: it only selects an interval.
   };
 
   Progress progress;
@@ -116,12 +121,25 @@ class WorkerPool::Worker final : public WorkerHandle {
     const Duration cpu_time = read_thread_cpu_time();
     // A worker that other threads keep from its core has a backlog, but uses little CPU time.
     const bool had_backlog = progress.backlog_end.load(std::memory_order_relaxed) > load_sample_time_;
-    const bool is_busy = had_backlog || 2 * (cpu_time - load_sample_cpu_time_) > now - load_sample_time_;
-    progress.is_busy.store(is_busy, std::memory_order_relaxed);
+    const Duration used_time = cpu_time - load_sample_cpu_time_;
+    WorkerLoad load = 8 * used_time > now - load_sample_time_ ? WorkerLoad::kModerate : WorkerLoad::kLow;
+    if (had_backlog || 2 * used_time > now - load_sample_time_) load = WorkerLoad::kHigh;
+    progress.load.store(load, std::memory_order_relaxed);
     load_sample_cpu_time_ = cpu_time;
     load_sample_time_ = now;
   }
 
+  void update_priority(Instant now, const replication::Lease& lease) {
+    const bool is_node_behind = now < progress.backlog_end.load(std::memory_order_relaxed) ||
+                                lease.ready_until < now + replication::kCurrentLease / 2;
+    const bool is_real_time = real_time_budget_.update_budget(now, read_thread_cpu_time(), is_node_behind);
+    if (std::exchange(is_real_time_, is_real_time) == is_real_time) return;
+    may_use_real_time_ = set_real_time_priority(is_real_time ? RealTimePriority::kPacket : RealTimePriority::kNone);
+  }
+
+  RealTimeBudget real_time_budget_;
+  bool may_use_real_time_;
+  bool is_real_time_ = false;
   Instant load_sample_time_;
   Duration load_sample_cpu_time_{};
   WorkerPool& pool_;
@@ -248,9 +266,10 @@ bool WorkerPool::has_backlog(Instant now) const {
   });
 }
 
-bool WorkerPool::has_busy_worker() const {
-  return std::ranges::any_of(
-      workers_, [](const auto& worker) { return worker->progress.is_busy.load(std::memory_order_relaxed); });
+WorkerLoad WorkerPool::get_highest_load() const {
+  WorkerLoad load = WorkerLoad::kLow;
+  for (const auto& worker : workers_) load = std::max(load, worker->progress.load.load(std::memory_order_relaxed));
+  return load;
 }
 
 Instant WorkerPool::get_last_unspread_copy_instant() const {

@@ -12,6 +12,13 @@
 
 namespace seawall {
 
+/// What a worker has lately used of a core.
+enum class WorkerLoad : uint8_t {
+  kLow,
+  kModerate,  ///< Over an eighth.
+  kHigh,      ///< Over half, or it had a backlog.
+};
+
 /// What the replication thread publishes to the workers. A published value never changes.
 struct WorkerState {
   uint64_t generation = 1;
@@ -70,8 +77,7 @@ class WorkerPool {
   void withdraw_during_stall(Instant now) { stall_withdrawal_time_ = now; }
   /// Returns whether a worker's receive queue is filling.
   bool has_backlog(Instant now) const;
-  /// Returns whether a worker has lately used over half of a core, or had a backlog.
-  bool has_busy_worker() const;
+  WorkerLoad get_highest_load() const;
   /// Returns when a worker last received a packet.
   Instant get_last_packet_instant() const;
   /// See WorkerHandle::report_unspread_copy.

@@ -5,6 +5,7 @@
 #include <latch>
 
 #include "io/clock.h"
+#include "node/workers/real_time_budget.h"
 
 namespace seawall {
 namespace {
@@ -80,7 +81,7 @@ TEST_F(WorkerPoolTest, AWorkerThatSleepsIsBusyOnlyAfterABacklog) {
     workers_[1]->report_backlog_age(has_backlog ? 50ms : 0ms);
     std::this_thread::sleep_for(110ms);
     begin_all_batches();
-    EXPECT_EQ(pool_.has_busy_worker(), has_backlog);
+    EXPECT_EQ(pool_.get_highest_load(), has_backlog ? WorkerLoad::kHigh : WorkerLoad::kLow);
   }
 }
 
@@ -144,6 +145,30 @@ TEST(WorkerPoolStartTest, RefusesAnUnavailableCore) {
   Wakeup wakeup;
   WorkerPool pool({}, {.cores = {1023}}, wakeup);
   EXPECT_THROW(pool.start_workers([](WorkerHandle&) {}), Error);
+}
+
+/// Returns for how many of 1,000 ms a worker that uses `cpu_percent` of its core runs in real time.
+int count_real_time_milliseconds(int cpu_percent) {
+  RealTimeBudget budget;
+  int count = 0;
+  for (int index = 0; index < 1000; ++index) {
+    count += budget.update_budget(Instant(1h + index * 1ms), index * cpu_percent * 10us, false) ? 1 : 0;
+  }
+  return count;
+}
+
+TEST(RealTimeBudget, LeavesAQuarterOfTheCoreToTheOtherThreads) {
+  EXPECT_EQ(count_real_time_milliseconds(75), 1000);
+  EXPECT_EQ(count_real_time_milliseconds(80), 80);
+  EXPECT_EQ(count_real_time_milliseconds(100), 16);
+}
+
+TEST(RealTimeBudget, IsSuspendedAfterTheNodeWasBehind) {
+  RealTimeBudget budget;
+  const Instant now(1h);
+  EXPECT_FALSE(budget.update_budget(now, 0ms, /*is_node_behind=*/true));
+  EXPECT_FALSE(budget.update_budget(now + 249ms, 0ms, false));
+  EXPECT_TRUE(budget.update_budget(now + 250ms, 0ms, false));
 }
 
 }  // namespace

@@ -89,6 +89,28 @@ TEST(HandoverLog, SendsABacklogNewestFirstInBoundedBurstsBesideBusyWorkers) {
   EXPECT_EQ(hints[399].key, make_key(1000));
 }
 
+TEST(HandoverLog, SendsEveryNewFlowButEverLessOftenBesideBusyWorkers) {
+  TestContext context;
+  context.other_filters = 0xfffe;
+  context.filters_in_use = 16;
+  context.has_busy_worker = true;
+  HandoverLog log;
+  log.start_streaming(context.now);
+  std::vector<int> send_milliseconds;
+  for (int millisecond = 1; millisecond < 5000; ++millisecond) {
+    context.now += 1ms;
+    log.append_flows({{make_key(millisecond), HintKind::kProvisionalFlow}}, context);
+    const size_t previous_count = context.sent_messages[1].size();
+    log.send_flows(context);
+    if (context.sent_messages[1].size() == previous_count) continue;
+    EXPECT_EQ(context.sent_messages[1].size(), millisecond);
+    EXPECT_LE(millisecond - previous_count, std::min(millisecond / 16 + 1, 60));
+    send_milliseconds.push_back(millisecond);
+  }
+  EXPECT_GE(send_milliseconds.back(), 4940);
+  EXPECT_LE(send_milliseconds.size(), 150);
+}
+
 TEST(RouteAnnouncer, WaitsForEveryConnectedNodeUntilTheTimeout) {
   TestContext context;
   RouteAnnouncer announcer;
