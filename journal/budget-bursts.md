@@ -22,8 +22,14 @@ counts in full until it would pass its own tolerance, which left 27, and a servi
 Its load alone cannot show a flood just above its share before 16 to 24 packets per filter, so that exemption also ends while the total is exceeded by 17 tokens.
 With 12 or 15, a quiet service lost joins at 16 tokens per second.
 
-Two excesses remain. A flood's first 64 attempts at each service look like a quiet service's joins. And at under 4 tokens per second and filter, a
-retrying flood gets 7 tokens at once: each rank must lead the next by a whole token, and has a reserve of two.
+That left two excesses, both of which came from a token that cost less than it seemed.
+
+- A slow token counted as one once it neared its tolerance, so each flooded service got up to 16 more. Near the total's bound, a slow token now uses up the rest
+  of its rank's burst. Sixteen services at 200 per second now stay 13 flows below rate × (T + 1), with any of the floods tried. A refusal by the total itself was
+  rejected on paper: it would become the binding budget, and has neither ranks nor reserves. One token per service remains, because each keeps a share.
+  Ending the exemption of quiet services at 16 tokens per second too cost such a service joins beside floods, and was undone.
+- A rank's reserve was added to what the rank got anyway. It is now a minimum, so a retrying flood at half a token per second gets 5 at once instead of 7.
+  Ranks 1 and 2 can still reach 8, because each rank must lead the next by a whole token.
 
 At a low budget, a host that answers challenges led a flood at all ports by only a third of a token, and lost 72 of 200 connections. More levels would
 have enlarged that burst. It now also uses the quarter of quiet ports, where its lead is a whole token, and loses at most 10. Allowing that only at quiet

@@ -20,7 +20,18 @@ The figures are the most that a flood passed in one second, in limits, on a simu
 Usage cannot go stale, because the reports of a moving stream add up to the stream. All filters derive the same rate from the same debt,
 which gives max-min fairness without computing it: demands of 0.1, 0.2, 0.5 and 3 get 0.1, 0.2, 0.344 and 0.356.
 
-With a delay of 20 ms the figures are 1.93 and 3.46. That is inherent: until a report arrives, a stream at one filter looks like a flood at all of them.
+With a delay of 20 ms the figures were 1.93 and 3.46. Until a report arrives, a stream at one filter looks like a flood at all of them, so a lossless
+move costs the number of filters times the delay: 1.3 limits at 64 filters and 20 ms. The rest was avoidable:
+
+| Change, at 64 filters and 20 ms | Worst second |
+|---|---|
+| The site's debt keeps all that was borrowed, and the equal shares shrink until it is repaid. This replaced a separate charge for overflow. | 2.48 |
+| A filter's own usage of the last 31 ms earns it no burst. Each had taken itself for the only user. | 2.04 |
+| The equal share's burst counts as borrowed, and borrowing slows from a debt of 1/6 s instead of 1/5 s | 1.86, and 1.98 for the worst flood rate |
+
+Three sites that are 30 ms apart get at most 1.45, because each filter hears of its own site's flood at once. A stream at 95% of the limit before the flood
+adds to that second: 1.94 at three sites, and 2.8 where all are 20 ms apart. With a single burst, three filters lost 284 of 5,000 fragmented datagrams when
+one was cut off, so small sites keep two.
 
 ## What failed
 
@@ -31,15 +42,15 @@ With a delay of 20 ms the figures are 1.93 and 3.46. That is inherent: until a r
 - **A site of one filter borrowed nothing,** so a stream would have met the full debt of its equal share when the last peer was removed.
 - **A filter that restarted during a flood borrowed a new burst,** and exceeded a fragment limit of 100 by 3. Reports now carry the sender's debt.
 - **An unconditional equal share** passed 6,256 packets per second against a bound of 6,050, apparently because most guaranteed sessions were at one filter.
-  Usage beyond the maximum debt is now charged to the equal shares.
+  The equal shares now shrink with the site's debt.
 - **Only lending the shares of silent filters** lost 12,000 packets with real processes when three of four crashed; with the trackers' list, none.
 
 ## A crash or a partition
 
 Both are silence. A filter could compare its number of flows before and after, but an attacker can forge flows, and a site with one stream has
-no sample. Two rules replace that guess. A `ready` filter believes the trackers' list of used filters, which follows a crash within about 0.1 s.
-Without that list it borrows silent shares only up to its own, and only while the limit is not exceeded. So half of the filters can crash
-unnoticed, and a partition gets at most twice the limit, where it got once the limit before. A larger flood still gets once the limit.
+no sample. A `ready` filter believes the trackers' list of used filters, which follows a crash within about 0.1 s, and a silent filter on that list
+keeps its share. Lending silent shares up to the borrower's own let half of the filters crash unnoticed, but gave a partition twice the limit. Freezing each
+side at its last usage would need that usage for every limit and peer, and would leave the survivors of a crash less than their equal shares.
 
 ## Traffic between filters
 

@@ -17,10 +17,10 @@ void apply_hints(const soft_state::HintList& list) {
   }
 }
 
-/// No report may take away this filter's equal share for over half a second.
+/// No report may take away this filter's equal share for long, or give it more than the limit and its burst.
 void apply_usage(const soft_state::LimitUsageReport& report) {
   static filter::TestFilter test;
-  test.context.now += std::chrono::seconds(1);
+  test.context.now += std::chrono::seconds(2);
   filter::UsageExchange exchange(test.state.rate_meter, test.state.site_limits);
   for (const NodeId source : {1, 2}) {
     exchange.handle_report(source, report, {.now = test.context.now, .rules = test.context.rules});
@@ -34,6 +34,16 @@ void apply_usage(const soft_state::LimitUsageReport& report) {
     SEAWALL_ASSERT(limit.get_debt() <= filter::SiteLimit::kBurstDebt);
     limit.add_usage(1, 1);
   }
+  int passed_count = 0;
+  for (int count = 0; count < 1000; ++count) {
+    test.context.now += std::chrono::microseconds(100);
+    const filter::SiteLimit limit(test.state.site_limits, {filter::kServer, 7}, server_index, {1000, 1000},
+                                  filter::to_bucket_time(test.context.now), 4);
+    if (limit.get_debt() > filter::SiteLimit::kBurstDebt) continue;
+    limit.add_usage(1, 1);
+    ++passed_count;
+  }
+  SEAWALL_ASSERT(passed_count <= 1000 * (0.1 + 0.25) + 1);
 }
 
 /// Notices alone make a filter send nothing.

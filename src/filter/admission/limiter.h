@@ -51,22 +51,24 @@ class Limiter {
     const BucketTime token_cost = compute_cost(rate, filters_in_use_);
     const BucketTime cost_max = token_count == 1 ? token_cost : std::min(token_cost, kBucketSecond) * UINT16_MAX;
     const BucketTime debt = read_debt(bucket, cost_max);
-    TokenBucket* reserve = nullptr;
     const BucketTime headroom =
         priority.rank == Rank::kInvalid ? -1 : compute_tolerance(token_cost, get_level(priority)) - debt;
-    if (headroom < 0) {
-      if (priority.rank == Rank::kVerified || priority.rank == Rank::kUnranked) return discard_charges();
+    TokenBucket* reserve = nullptr;
+    BucketTime reserve_headroom = 0;
+    if (priority.rank != Rank::kVerified && priority.rank != Rank::kUnranked) {
       reserve = &bucket.reserves[static_cast<size_t>(std::min(priority.rank, Rank::kOverAllowance)) - 1];
-      if (read_debt(*reserve, cost_max * kReserveDivisor) >
-              compute_tolerance(token_cost * kReserveDivisor, get_reserve_level(priority, debt, token_cost)) ||
-          debt > compute_tolerance(token_cost, kReserveLevel)) {
-        return discard_charges();
-      }
+      reserve_headroom =
+          compute_tolerance(token_cost * kReserveDivisor, get_reserve_level(priority, debt, token_cost)) -
+          read_debt(*reserve, cost_max * kReserveDivisor);
+      if (reserve_headroom < 0) reserve = nullptr;
+    }
+    if (headroom < 0 && (reserve == nullptr || debt > compute_tolerance(token_cost, kReserveLevel))) {
+      return discard_charges();
     }
     SEAWALL_ASSERT(charge_count_ < charges_.size());
     charges_[charge_count_++] = {&bucket.total, reserve,
                                  token_count == 1 ? token_cost : compute_cost(rate, filters_in_use_, token_count),
-                                 headroom};
+                                 headroom, headroom < 0 ? 0 : reserve_headroom};
     return true;
   }
 
@@ -85,15 +87,17 @@ class Limiter {
     }
     if (debt <= tolerance + (is_quiet ? kQuietTokenCount * last.cost : 0) || cost_factor == 1) return;
     last.cost_factor = cost_factor;
+    last.takes_headroom = debt + 2 * last.cost * cost_factor > kSharedBurstDebt;
     // In full the token uses up the burst sooner, but beyond its own tolerance it would block better ranks.
-    if (last.cost * cost_factor > last.headroom) last.discount = &bucket.discount;
+    if (last.takes_headroom || last.cost * cost_factor > last.headroom) last.discount = &bucket.discount;
   }
 
   void commit_charges() {
     for (const Charge& charge : std::span(charges_.data(), charge_count_)) {
       const BucketTime cost = charge.cost * charge.cost_factor;
+      if (charge.takes_headroom) charge.total->take(now_, std::max<BucketTime>(charge.headroom, 0));
       take_tokens(*charge.total, cost);
-      if (charge.reserve != nullptr) charge.reserve->take(now_, cost * kReserveDivisor);
+      if (charge.reserve != nullptr) charge.reserve->take(now_, cost * kReserveDivisor + charge.reserve_burst);
       // A leased token is far below the step between two ranks.
       if (charge.discount != nullptr && !is_leased(cost))
         charge.discount->add_token(now_, charge.cost, charge.cost_factor);
@@ -112,6 +116,8 @@ class Limiter {
 
  private:
   static constexpr BucketTime kBaseTolerance = kBucketSecond * 3 / 10;
+  /// From this debt of a server's total, less two tokens per service, its flooded services have no burst left.
+  static constexpr BucketTime kSharedBurstDebt = kBucketSecond * 9 / 10;
   static constexpr BucketTime kLevelStepMin = kBucketSecond / 80;
   static constexpr int kLevelsPerRank = Priority::kSublevelMax + 1;
   static constexpr int kReserveLevel = 5 * kLevelsPerRank + 1;
@@ -122,11 +128,14 @@ class Limiter {
 
   struct Charge {
     TokenBucket* total;
-    TokenBucket* reserve;  ///< Null if the rank's reserve is not needed.
+    TokenBucket* reserve;  ///< Null if the rank has no reserve, or has used it up.
     BucketTime cost;
-    BucketTime headroom = 0;           ///< The tolerance of its priority, less the debt.
+    BucketTime headroom = 0;  ///< The tolerance of its priority, less the debt.
+    /// A reserve is a minimum and no addition, so a token that its rank gets anyway uses up this rest of it.
+    BucketTime reserve_burst = 0;
     DebtDiscount* discount = nullptr;  ///< Null if the cost counts in full towards the tolerances.
     uint32_t cost_factor = 1;
+    bool takes_headroom = false;  ///< The charge also uses up the rest of its priority's burst.
   };
 
   struct Lease {

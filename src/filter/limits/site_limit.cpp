@@ -11,14 +11,15 @@ using soft_state::LimitUsage;
 constexpr auto kRelaxed = std::memory_order_relaxed;
 constexpr std::array kUnits{LimitUnit::kPackets, LimitUnit::kBytes};
 
-// Debts of the site's bucket: a filter may borrow the whole rate up to the first, and nothing from the second.
-constexpr BucketTime kWholeRateDebt = kBucketSecond / 5;
+// Debts of the site's bucket, at which a filter may use the whole rate, no longer borrows, starts to yield its equal
+// share, and has yielded all but kShareFractionMin of it.
+constexpr BucketTime kWholeRateDebt = kBucketSecond / 6;
 constexpr BucketTime kNoBorrowingDebt = kBucketSecond * 3 / 8;
-/// The debt jumps here when borrowing ends, so that it does not resume while a flood uses all equal shares.
-constexpr BucketTime kSiteDebtMax = kBucketSecond * 7 / 8;
-
-/// The sustained excess over the limit falls to about one part in this many.
-constexpr BucketTime kOverflowCostFactor = 8;
+constexpr BucketTime kWholeShareDebt = kBucketSecond * 7 / 8;
+constexpr BucketTime kNoShareDebt = kBucketSecond * 9 / 8;
+constexpr double kShareFractionMin = 1.0 / 32;
+/// The site repays up to this much per filter, which is what each borrows before it hears of a flood at the others.
+constexpr BucketTime kRepaidDebtPerFilter = kBucketSecond / 32;
 
 constexpr BucketTime kReportedDebtUnit = kBucketSecond / 256;
 /// Filters disagree by up to this much only because of reports in flight.
@@ -32,9 +33,16 @@ constexpr uint32_t kUnreportedNanosecondsMax = 1'000'000'000;
 constexpr uint32_t kQueuedBit = 1U << 31;
 /// Account::local_fraction is a moving average over this much usage.
 constexpr double kLocalFractionSeconds = 0.5;
+/// Every filter reaches this fraction before the others' reports arrive, so it earns no burst.
+constexpr double kInFlightFraction = 1.0 * kRepaidDebtPerFilter / kBucketSecond / kLocalFractionSeconds;
 
 BucketTime convert_seconds(double seconds) {
   return static_cast<BucketTime>(std::min(seconds, 1.0) * kBucketSecond) + 1;
+}
+/// Returns the part of the burst that a filter may borrow without earlier usage: two equal shares in a small site, and
+/// one in a large site, where more passes while the reports travel.
+double compute_initial_burst_fraction(uint32_t filter_count) {
+  return std::clamp(2.0 / filter_count - 1.0 / 64, 1.0 / filter_count, 1.0);
 }
 uint16_t to_millisecond(BucketTime time) { return static_cast<uint16_t>(time / (kBucketSecond / 1000)); }
 
@@ -50,19 +58,18 @@ void SiteLimitTable::add_site_usage(Account& account, uint16_t amount, bool is_l
   const double fraction = account.local_fraction.load(kRelaxed);
   const double change = ((is_local ? UINT16_MAX : 0) - fraction) * seconds / kLocalFractionSeconds;
   account.local_fraction.store(static_cast<uint16_t>(fraction + change), kRelaxed);
-  // Silent filters may be cut off and use as much as the others, or they may have crashed. Their shares are lent only
-  // while the limit is not exceeded, and only up to the borrowers' own, so all partitions stay within twice the limit.
+  // Silent filters may be cut off, so they count as using as much as the others.
+  BucketTime cost = convert_seconds(seconds * filter_count_.load(kRelaxed) / reporting_count_.load(kRelaxed));
   const BucketTime debt = account.site_bucket.get_debt(now);
-  const double usable_fraction = std::min(1.0F, reporting_fraction_.load(kRelaxed) * (debt > kWholeRateDebt ? 1 : 2));
-  const BucketTime cost = convert_seconds(seconds / usable_fraction);
-  const bool ends_borrowing = debt < kNoBorrowingDebt && debt + cost >= kNoBorrowingDebt;
-  account.site_bucket.take(now, ends_borrowing ? kSiteDebtMax - debt : std::min(cost, kSiteDebtMax - debt));
-  // Guaranteed rates can exceed one filter's equal share. The other filters then yield part of theirs.
-  const BucketTime overflow = debt + cost - kSiteDebtMax;
-  if (overflow > 0) {
-    account.equal_share_bucket.try_take(now, std::min(overflow * kOverflowCostFactor, SiteLimit::kBurstDebt),
-                                        SiteLimit::kDebtMax);
-  }
+  // The debt jumps when borrowing ends, so that it does not resume while a flood uses all equal shares.
+  if (debt < kNoBorrowingDebt && debt + cost >= kNoBorrowingDebt) cost = kWholeShareDebt - debt;
+  const BucketTime debt_max = kNoShareDebt + kRepaidDebtPerFilter * filter_count_.load(kRelaxed);
+  account.site_bucket.take(now, std::min(cost, debt_max - debt));
+}
+
+void SiteLimitTable::set_filter_counts(uint32_t filter_count, uint32_t reporting_count) {
+  filter_count_.store(filter_count, kRelaxed);
+  reporting_count_.store(std::min(reporting_count, filter_count), kRelaxed);
 }
 
 std::vector<LimitUsage> SiteLimitTable::take_usage(BucketTime now) {
@@ -73,8 +80,8 @@ std::vector<LimitUsage> SiteLimitTable::take_usage(BucketTime now) {
     account.unreported_since_millisecond.store(to_millisecond(now), kRelaxed);
     const auto amount = static_cast<uint16_t>(std::min<double>(seconds / LimitUsage::kSecondsPerAmount, UINT16_MAX));
     add_site_usage(account, amount, /*is_local=*/true, now);
-    limits.push_back(
-        {queued.key, queued.unit, amount, static_cast<uint8_t>(account.site_bucket.get_debt(now) / kReportedDebtUnit)});
+    const BucketTime debt = std::min(account.site_bucket.get_debt(now), kWholeShareDebt);
+    limits.push_back({queued.key, queued.unit, amount, static_cast<uint8_t>(debt / kReportedDebtUnit)});
   }
   return limits;
 }
@@ -87,7 +94,7 @@ void SiteLimitTable::add_remote_usage(const LimitUsage& usage, const rules::Rule
   if (usage.unit != LimitUnit::kPackets) add_site_usage(accounts[1], usage.amount, /*is_local=*/false, now);
   // A filter that starts during a flood has missed the usage that ended borrowing.
   for (size_t index = 0; index < kUnits.size(); ++index) {
-    const BucketTime debt = std::min(usage.site_debt * kReportedDebtUnit, kSiteDebtMax) - kReportedDebtMargin;
+    const BucketTime debt = std::min(usage.site_debt * kReportedDebtUnit, kWholeShareDebt) - kReportedDebtMargin;
     if (usage.unit == kUnits[index]) accounts[index].site_bucket.spend_until(now + debt);
   }
 }
@@ -106,7 +113,8 @@ SiteLimit::SiteLimit(SiteLimitTable& table, const soft_state::LimitKey& key, uin
     equal_share_debt_ = std::max(equal_share_debt_, debt);
     if (debt > kBurstDebt && compute_borrowing_divisor(account) != 0) {
       const double burst_fraction =
-          std::max(account.local_fraction.load(kRelaxed) * 1.0 / UINT16_MAX, 1.0 / filters_in_use);
+          std::max(account.local_fraction.load(kRelaxed) * 1.0 / UINT16_MAX - kInFlightFraction,
+                   compute_initial_burst_fraction(filters_in_use));
       const auto borrowing_debt = static_cast<double>(account.borrowing_bucket.get_debt(now));
       debt = std::min(debt, static_cast<BucketTime>(borrowing_debt / burst_fraction));
     }
@@ -125,16 +133,23 @@ double SiteLimit::compute_borrowing_divisor(const SiteLimitTable::Account& accou
   return 1 + (filters_in_use_ - 1) * excess * excess;
 }
 
+double SiteLimit::compute_share_divisor(const SiteLimitTable::Account& account) const {
+  const BucketTime site_debt = account.site_bucket.get_debt(now_);
+  if (site_debt <= kWholeShareDebt) return filters_in_use_;
+  const double fraction = static_cast<double>(kNoShareDebt - site_debt) / (kNoShareDebt - kWholeShareDebt);
+  return filters_in_use_ / std::max(fraction, kShareFractionMin);
+}
+
 void SiteLimit::add_usage(uint32_t packet_count, uint32_t byte_count, bool is_estimate) const {
   if (rates_[0] == 0 || rates_[1] == 0) return;
   const std::array counts{packet_count, byte_count};
   for (size_t index = 0; index < kUnits.size(); ++index) {
     SiteLimitTable::Account& account = accounts_[index];
     const double seconds = static_cast<double>(counts[index]) / rates_[index];
-    account.equal_share_bucket.try_take(now_, convert_seconds(seconds * filters_in_use_), kDebtMax);
+    account.equal_share_bucket.try_take(now_, convert_seconds(seconds * compute_share_divisor(account)), kDebtMax);
     // At a low limit one sample can exceed the burst of borrowing. It lowers that rate through the site's bucket
     // instead.
-    if (!is_estimate && equal_share_debt_ > kBurstDebt) {
+    if (!is_estimate) {
       account.borrowing_bucket.try_take(now_, convert_seconds(seconds * compute_borrowing_divisor(account)), kDebtMax);
     }
     add_unreported_usage(index, seconds);

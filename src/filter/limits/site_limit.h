@@ -13,10 +13,10 @@ namespace seawall::filter {
 
 /// The state of the limits that hold for the whole site, although any one filter may use all of one.
 ///
-/// A filter always has its equal share, and borrows beyond it. Filters report their usage to each other, and each
+/// A filter has its equal share, and borrows beyond it. Filters report their usage to each other, and each
 /// charges the sum to a bucket of the whole limit. While that has little debt, a filter may borrow up to the whole
-/// rate. As the debt grows, all filters lower that rate alike. Usage and debt are times: a packet costs the time in
-/// which a rate admits it.
+/// rate. As the debt grows, all filters lower that rate alike, and finally their equal shares, so that the site repays
+/// whatever passed above the limit. Usage and debt are times: a packet costs the time in which a rate admits it.
 ///
 /// Workers use SiteLimit, and the soft-state thread calls the methods here. Accesses are relaxed: a race misplaces at
 /// most one report's usage.
@@ -25,8 +25,8 @@ class SiteLimitTable {
   /// Adds the usage that is due for a report to the site's buckets, and returns it.
   std::vector<soft_state::LimitUsage> take_usage(BucketTime now);
   void add_remote_usage(const soft_state::LimitUsage& usage, const rules::RuleSet& rules, BucketTime now);
-  /// `fraction` is the part of the filters in use whose reports arrive, this one included.
-  void set_reporting_fraction(float fraction) { reporting_fraction_.store(fraction, std::memory_order_relaxed); }
+  /// Of `filter_count` filters in use, the reports of `reporting_count` arrive. Both include this one.
+  void set_filter_counts(uint32_t filter_count, uint32_t reporting_count);
 
   void prefault_memory() const { accounts_.prefault(); }
 
@@ -58,7 +58,8 @@ class SiteLimitTable {
 
   HugeArray<Accounts> accounts_{rules::kServerIndexLimit};
   boost::lockfree::queue<QueuedAccount> queue_{kQueueCapacity};
-  std::atomic<float> reporting_fraction_ = 1;
+  std::atomic<uint32_t> filter_count_ = 1;
+  std::atomic<uint32_t> reporting_count_ = 1;
 };
 
 /// One worker's view of one limit of a SiteLimitTable, at one moment.
@@ -82,6 +83,8 @@ class SiteLimit {
  private:
   /// Returns the divisor of the rate up to which this filter may borrow, or 0 if it may not.
   double compute_borrowing_divisor(const SiteLimitTable::Account& account) const;
+  /// Returns the divisor of the rate that this filter has without borrowing.
+  double compute_share_divisor(const SiteLimitTable::Account& account) const;
   void add_unreported_usage(size_t unit_index, double seconds) const;
 
   SiteLimitTable& table_;

@@ -22,12 +22,13 @@ constexpr BucketTime kReportedMicrosecondCost = kBucketSecond / 1'250'000;
 void UsageExchange::send_reports(const soft_state::Context& context) {
   const auto peer_count = static_cast<int>(context.other_filters.count());
   const Duration idle_interval = std::max(kIdleIntervalMin, kIdleIntervalPerFilter * peer_count);
-  const auto is_reporting = [&](const Peer& peer) { return peer.report_time > context.now - 3 * idle_interval; };
-  const auto reporting_count = static_cast<float>(1 + std::ranges::count_if(peers_, is_reporting));
   // The trackers notice a crash seconds before `filters_in_use` falls.
-  const size_t used_count =
-      std::min<size_t>(context.filters_in_use, 1 + (context.other_filters & context.used_filters).count());
-  limits_.set_reporting_fraction(reporting_count / static_cast<float>(used_count));
+  const soft_state::NodeSet used_peers = context.other_filters & context.used_filters;
+  uint32_t reporting_count = 1;
+  for (size_t id = 0; id < peers_.size(); ++id) {
+    reporting_count += used_peers[id] && peers_[id].report_time > context.now - 3 * idle_interval ? 1 : 0;
+  }
+  limits_.set_filter_counts(std::min<uint32_t>(context.filters_in_use, 1 + used_peers.count()), reporting_count);
 
   const BucketTime now = to_bucket_time(context.now);
   const BucketTime cost = kReportCostPerFilter * peer_count;

@@ -77,7 +77,7 @@ TEST(Budgets, AdmitNothingAtZeroAndRecoverWhenRaised) {
   EXPECT_EQ(test.get_reason(make_spoofed_syn(0)), Reason::kFlowBudget);
   test.context.filters_in_use = 64;
   test.push_rules("[limits.default]\nflows_per_second = 1");
-  EXPECT_EQ(test.flood_udp(10ms)[Reason::kAdmitted], 5);  // A burst has at most 8 packets more than its rate.
+  EXPECT_EQ(test.flood_udp(10ms)[Reason::kAdmitted], 3);  // First attempts get a burst of at most 3 packets.
   test.push_rules("");
   EXPECT_EQ(test.get_reason(make_udp(kPlayer, 1)), Reason::kAdmitted);
 }

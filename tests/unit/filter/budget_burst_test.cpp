@@ -1,4 +1,4 @@
-#include <gtest/gtest-spi.h>
+#include <random>
 
 #include "tests/unit/filter/test_filter.h"
 
@@ -76,11 +76,43 @@ TEST(BudgetBursts, EachFloodedServiceAddsOnlyItsFirstAttemptsToTheServersTotal) 
         return make_udp(make_spoofed_address(number), 1024, kServer, 2000 + number % service_count);
       })[Reason::kAdmitted];
       const double share_sum = std::max(1.0, service_count / 16.0);
-      EXPECT_LE(admitted_count, share_sum * flow_rate * (0.2 + 1) + service_count * (64 + 8))
-          << flow_rate << " " << service_count;
-      if (flow_rate != 200 || service_count != 16) continue;
-      // A known issue of the README: the bound of one budget does not hold for the total.
-      EXPECT_NONFATAL_FAILURE(EXPECT_LE(admitted_count, flow_rate * (0.2 + 1) + 8), "admitted_count");
+      EXPECT_LE(admitted_count, share_sum * flow_rate * (0.2 + 1) + 8) << flow_rate << " " << service_count;
+    }
+  }
+}
+
+/// Returns the most that a server admits in any period beyond `flow_rate` times its length. Each of 4 filters has
+/// `flow_rate`, and a flood at all services changes its rate at random.
+double measure_total_burst(int flow_rate, uint32_t service_count, bool has_retries) {
+  std::string services;
+  for (uint32_t index = 0; index < service_count; ++index) services += fmt::format("'udp/{}',", 2000 + index);
+  TestFilter test(
+      fmt::format("[[server]]\naddress = '203.0.113.10'\nservices = [{}]\n[limits.default]\nflows_per_second = {}",
+                  services, 4 * flow_rate));
+  test.context.filters_in_use = 4;
+  std::mt19937 random(flow_rate + service_count);
+  double burst = 0;
+  double burst_max = 0;
+  for (uint32_t phase = 0, number = 0; phase < 40; ++phase) {
+    const int packet_rate =
+        std::array{flow_rate / 8, flow_rate / 2, 2 * flow_rate, 5 * flow_rate, 30 * flow_rate}[random() % 5];
+    for (const uint32_t end = number + packet_rate * (1 + random() % 30) / 10; number < end; ++number) {
+      test.context.now += Duration(1s) / packet_rate;
+      const uint32_t flow = has_retries ? number / 2 + number % 2 * (packet_rate * 3 / 20) : number;
+      test.classify_packet(make_udp(make_spoofed_address(flow), 1024, kServer, 2000 + flow % service_count));
+      burst = std::max(burst - 1.0 * flow_rate / packet_rate, 0.0) + std::ssize(test.filter.get_new_flows());
+      burst_max = std::max(burst_max, burst);
+    }
+  }
+  return burst_max;
+}
+
+TEST(BudgetBursts, ServerTotalHoldsInAnyPeriodOfAChangingFlood) {
+  for (const bool has_retries : {false, true}) {
+    EXPECT_LE(measure_total_burst(50, 3, has_retries), 50 + 4);
+    for (const uint32_t service_count : {2, 6, 16}) {
+      EXPECT_LE(measure_total_burst(200, service_count, has_retries), 200 + 8) << service_count;
+      EXPECT_LE(measure_total_burst(25, service_count, has_retries), 25 + 8 * service_count) << service_count;
     }
   }
 }
@@ -91,14 +123,12 @@ TEST(BudgetBursts, FilterStartsWithoutABurst) {
   EXPECT_LE(test.flood_udp(100ms)[Reason::kAdmitted], 100 + 4);
 }
 
-/// A known issue: release 0.1.0 kept to a burst of 2 s of a filter's share, and 4 packets.
 TEST(BudgetBursts, LowRateAddsAtMostFourFlowsPerFilter) {
   TestFilter test("[limits.default]\nflows_per_second = 2");
   test.context.filters_in_use = 4;
   auto counts = test.flood_with_retries(1s);
   const int admitted_count = counts[Reason::kAdmitted] + counts[Reason::kAdmittedRetry];
-  EXPECT_LE(admitted_count, 0.5 * (1 + 1) + 8) << "the documented bound";
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(admitted_count, 0.5 * (1 + 2) + 4), "admitted_count");
+  EXPECT_LE(admitted_count, 0.5 * (1 + 2) + 4);
 }
 
 TEST(BudgetBursts, FilterThatStartsDuringAFloodServesPlayersAtOnce) {

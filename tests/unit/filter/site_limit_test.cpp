@@ -1,6 +1,5 @@
-#include <gtest/gtest-spi.h>
-
 #include <deque>
+#include <map>
 #include <numeric>
 
 #include "filter/limits/usage_exchange.h"
@@ -27,7 +26,8 @@ class TestSite {
     Bytes datagram;
     double due_packet_count = 0;
     size_t partition = 0;
-    bool is_guaranteed = false;  ///< Its traffic passes at any debt.
+    std::optional<size_t> location;  ///< Reports within one location take 1 ms.
+    bool is_guaranteed = false;      ///< Its traffic passes at any debt.
     Instant poll_time;
   };
 
@@ -113,7 +113,6 @@ class TestSite {
 
  private:
   struct Report {
-    Instant arrival_time;
     NodeId source;
     NodeId target;
     soft_state::Message message;
@@ -153,12 +152,14 @@ class TestSite {
       node.exchange.send_reports(node.context);
       for (const auto& [target, messages] : std::exchange(node.context.sent_messages, {})) {
         if (node.partition != nodes[target].partition) continue;
+        const Duration delay = node.location && node.location == nodes[target].location ? 1ms : report_delay;
         for (const auto& message : messages)
-          reports_.push_back({now_ + report_delay, static_cast<NodeId>(source), target, message});
+          reports_.emplace(now_ + delay, Report{static_cast<NodeId>(source), target, message});
       }
     }
-    for (; !are_reports_stalled && !reports_.empty() && reports_.front().arrival_time <= now_; reports_.pop_front()) {
-      const auto& [arrival_time, source, target, message] = reports_.front();
+    for (; !are_reports_stalled && !reports_.empty() && reports_.begin()->first <= now_;
+         reports_.erase(reports_.begin())) {
+      const auto& [source, target, message] = reports_.begin()->second;
       Node& node = nodes[target];
       if (const auto* report = std::get_if<soft_state::FlowUsageReport>(&message)) {
         node.exchange.handle_report(source, *report, node.context);
@@ -170,8 +171,8 @@ class TestSite {
 
   Instant now_{1h};
   int drop_count_ = 0;
-  std::vector<int> passed_counts_;  ///< By millisecond.
-  std::deque<Report> reports_;
+  std::vector<int> passed_counts_;          ///< By millisecond.
+  std::multimap<Instant, Report> reports_;  ///< By arrival time.
 };
 
 /// The parameters are the number of filters, and whether the streams are later fragments or weak sessions.
@@ -244,7 +245,9 @@ TEST_P(SiteLimitTest, StreamWithPausesKeepsItsBurst) {
 TEST_P(SiteLimitTest, CrashOfOtherFiltersCostsAStreamNoPacket) {
   EXPECT_EQ(count_drops({0.85}, 1s), 0);
   for (size_t id = 1; id <= nodes.size() / 2; ++id) nodes[id].partition = id;
-  EXPECT_EQ(count_drops({0.85}, 4s), 0);
+  EXPECT_EQ(count_drops({0.85}, 250ms), 0);
+  for (size_t id = 1; id <= nodes.size() / 2; ++id) nodes[0].context.used_filters.reset(id);
+  EXPECT_EQ(count_drops({0.85}, 4s), 0) << "after the trackers have reported them as unused";
   nodes[0].context.filters_in_use = nodes[0].test.context.filters_in_use = (nodes.size() + 1) / 2;
   EXPECT_EQ(count_drops({0.85}, 1s), 0) << "after the trackers have removed them";
 }
@@ -304,14 +307,14 @@ TEST(SiteLimit, FloodStaysWithinTheLimitInAnyPartition) {
   }
 }
 
-TEST(SiteLimit, PartitionsTogetherPassAtMostTwiceTheLimitAtAnyLoad) {
+TEST(SiteLimit, PartitionsTogetherPassAtMostTheLimitAtAnyLoad) {
   for (const size_t partition_count : {2, 3, 16}) {
-    for (const double site_rate : {1.9, 2.1, 3.0, 15.0}) {
+    for (const double site_rate : {1.1, 1.9, 2.1, 3.0, 15.0}) {
       TestSite site(16);
       for (size_t id = 0; id < 16; ++id) site.nodes[id].partition = id % partition_count;
       const Rates rates(16, site_rate / 16);
       site.offer_traffic(rates, 5s);
-      EXPECT_LT(sum_rates(site.offer_traffic(rates, 1s)), 2) << partition_count << " " << site_rate;
+      EXPECT_LT(sum_rates(site.offer_traffic(rates, 1s)), 1.01) << partition_count << " " << site_rate;
     }
   }
 }
@@ -325,24 +328,39 @@ TEST(SiteLimit, FilterThatMissedTheStartOfAFloodBorrowsNothing) {
   EXPECT_LT(site.offer_traffic({5, 5, 5, 5}, 1s)[3], 0.25 * (1 + 0.3));
 }
 
-// A known issue of the README: silent filters lend their shares, because they may have crashed.
 TEST(SiteLimit, ModerateFloodStaysWithinTheLimitInAPartition) {
   TestSite site(16);
   for (size_t id = 0; id < 16; ++id) site.nodes[id].partition = id % 2;
   const Rates rates(16, 1.9 / 16);
   site.offer_traffic(rates, 5s);
   const double passed_rate = sum_rates(site.offer_traffic(rates, 1s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(passed_rate, 1.01), "passed_rate");
+  EXPECT_LE(passed_rate, 1.01);
 }
 
-// A known issue of the README.
 TEST(SiteLimit, FloodAt64FiltersWithDelayedReportsStaysBelowTwiceTheLimit) {
   TestSite site(64);
   site.report_delay = 20ms;
   site.offer_traffic({}, 1s);
   site.offer_traffic(Rates(64, 5), 1s);
   const double peak_rate = site.compute_peak_rate();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(peak_rate, 2), "peak_rate");
+  EXPECT_LT(peak_rate, 2);
+}
+
+TEST(SiteLimit, UnevenTrafficAtThreeDistantSitesKeepsBothBounds) {
+  TestSite site(64);
+  site.report_delay = 30ms;
+  for (size_t id = 0; id < 64; ++id) site.nodes[id].location = id % 3;
+  site.offer_traffic({}, 500ms);
+  EXPECT_EQ(site.count_drops_of_moving_stream(0.95), 0);
+  for (const auto& location_rates : {std::array{0.04, 0.002, 0.0}, {1.2, 1.2, 1.2}, {5.0, 0.03, 0.0}}) {
+    Rates rates(64);
+    for (size_t id = 0; id < 64; ++id) rates[id] = location_rates[id % 3];
+    const int drop_count = site.count_drops(rates, 1500ms);
+    EXPECT_EQ(drop_count == 0, sum_rates(rates) < 1) << drop_count << " drops at " << sum_rates(rates);
+    site.offer_traffic({}, 1s);
+    site.offer_traffic({0.95}, 1s);
+  }
+  EXPECT_LT(site.compute_peak_rate(), 2);
 }
 
 TEST(SiteLimit, OtherFiltersYieldToGuaranteedRatesAboveAnEqualShare) {
@@ -366,8 +384,8 @@ TEST(SiteLimit, WorstSecondOfAFloodIsWithinTheDocumentedBound) {
     Duration report_delay;
     double peak_rate_max;
   };
-  for (const Case& test_case : {Case{2, 1ms, 1.6}, Case{8, 1ms, 1.6}, Case{16, 1ms, 1.6}, Case{64, 1ms, 1.8},
-                                Case{16, 20ms, 2}, Case{64, 20ms, 3.5}}) {
+  for (const Case& test_case : {Case{2, 1ms, 1.6}, Case{8, 1ms, 1.6}, Case{16, 1ms, 1.6}, Case{64, 1ms, 1.6},
+                                Case{16, 20ms, 1.9}, Case{64, 20ms, 2.9}}) {
     for (const double preceding_rate : {0.0, 0.95}) {
       TestSite site(test_case.filter_count);
       site.report_delay = test_case.report_delay;
@@ -381,10 +399,11 @@ TEST(SiteLimit, WorstSecondOfAFloodIsWithinTheDocumentedBound) {
 
 TEST(SiteLimit, ReportsThatArriveTogetherAfterAStallCostNoPacket) {
   TestSite site(2);
-  for (const bool is_stalled : {false, true, false}) {
-    site.are_reports_stalled = is_stalled;
-    EXPECT_EQ(site.count_drops({0.6, 0.3}, 3s), 0);
-  }
+  EXPECT_EQ(site.count_drops({0.6, 0.3}, 3s), 0);
+  site.are_reports_stalled = true;
+  EXPECT_EQ(site.count_drops({0.48, 0.48}, 3s), 0) << "a silent filter keeps its share";
+  site.are_reports_stalled = false;
+  EXPECT_EQ(site.count_drops({0.6, 0.3}, 3s), 0);
 }
 
 /// Returns the messages that one of `filter_count` filters sends to another in 1 s, while it passes `packet_rate`
