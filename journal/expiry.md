@@ -23,6 +23,23 @@ the only witness of a packet, clocks differ by 10% and step, and almost every pa
   with a stale tick. A full hold covers those hits, but one that is lifted early would not. Delaying the next tick by a
   second was the alternative; it needs a timer that survives a view change.
 
+## The length of an extension
+Refreshes are most of the log, and their rate is inversely proportional to the extension. A session lasts up to an extension plus a
+timeout, both in ticks, and a tick of nominally 250 ms takes 275 ms, or 306 ms on clocks that are 10% slow.
+
+| Extension, in timeouts | Refreshes of a busy session | Longest life at 120 s: exact clocks; slow ones (bound: 242 s) |
+|---|---|---|
+| 0.3 to 0.5 | 1 | 199 s; 221 s, plus 720 round trips |
+| **0.57 to 0.63** | 0.67 | 216 s; 240 s |
+| 0.65 to 0.85 | 0.53 | **245 s; 272 s** |
+
+These figures are computed. The last row had been measured as within the bound, but with a timeout of 12 s, where the bound's 2 s hide
+the excess. Each tick also used to include a round trip to the primary, so that links of 60 ms broke the bound even in the first row. A
+member now counts a tick from the end of the previous one, with a credit of at most 100 ms. A run of ticks loses that credit only once.
+
+Longer intervals need nodes to report the time of a session's last packet just before its expiry, instead of reporting the first
+packet after `active_until`. That costs a write per session and period on every node, and a new kind of refresh; it was not built.
+
 ## What failed
 - A `ready` filter that has lost its router is no evidence that the router avoids the lost, `degraded` filters. The
   simulator expired sessions early in 31 of 3,000 seeds. A node now counts as ready throughout a tick only if its BFD

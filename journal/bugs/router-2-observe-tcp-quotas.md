@@ -17,11 +17,7 @@ adoption; each proof still needs new packets. It uses a field that only UDP need
 **A second cause:** After 150 s of silence the flow cache discarded the fact together with the evidence. It now keeps the fact for as
 long as it holds the flow, at no cost. `Confirmer.KeepsARefusedTcpFlowWithinTheQuotasAfterALongSilence` failed before.
 
-**Still open:** After an eviction, or a restart or change of the owning tracker, the connection is adopted.
-`Confirmer.KeepsARefusedTcpFlowWithinTheQuotasAfterAnEviction` shows that, and is expected to fail.
-
-No complete fix is possible. In mid-stream, a refused connection has the same packets as one that predates the trackers, which
-must be adopted. Only a record of each refused connection tells them apart. Their number is unlimited, and the flow cache has a fixed size so that
-a flood cannot exhaust the memory. Two rules without such a record were rejected on paper. Adopting outside the quotas only for one idle
-timeout after `observe` begins fails a site whose mirror is connected later. Not doing so at a service that has refused connections leaves its
-earlier players without sessions.
+**A third cause:** After an eviction, or a restart or change of the owning tracker, the fact is gone, and no bounded cache can keep it.
+No TCP connection is now exempt from the quotas, which reverses `expiry-11-adoption-quota.md`: a service has no `max_sessions` unless
+the operator states one, and `seawall coverage` refuses to call a prefix safe while connections above it have no session.
+`Confirmer.KeepsARefusedTcpFlowWithinTheQuotasAfterAnEviction` failed before.

@@ -4,12 +4,13 @@
 
 #include <algorithm>
 
+#include "replication/model/timing.h"
 #include "session/entry_codec.h"
 
 namespace seawall::storage {
 namespace {
 
-/// A running tracker samples the clock every 1 to 1.1 s, and a tick lasts at least 250 ms.
+/// A running tracker samples the clock every 1 to 1.1 s, and five ticks last longer.
 constexpr int32_t kSampleTickStepMax = 5;
 /// A member reports a hit by the next tick, and a tick can end within the block of an event.
 constexpr int32_t kAbsenceMarginTicks = 2;
@@ -20,9 +21,9 @@ constexpr int32_t kHorizonMarginTicks = 2;
 /// A hold that has ended early still delays expiry by this much.
 constexpr int32_t kEndedHoldDelayTicks = 6;
 
-/// A packet extends `active_until` by 2 ticks plus at most half of `timeout_ticks`.
+/// Returns the first tick in which a packet can have caused a refresh to `active_until`.
 Tick compute_earliest_packet_tick(Tick active_until, int32_t timeout_ticks) {
-  return active_until - 2 - (timeout_ticks / 2 + 1);
+  return active_until - replication::kFilterMarginTicks - replication::compute_extension_ticks(timeout_ticks) - 1;
 }
 
 /// A table is verified after each start and each snapshot, and the changes before that are not recorded.

@@ -76,9 +76,10 @@ std::optional<Confirmation> Confirmer::confirm_flow(const FlowSummary& summary, 
   }
   if (is_observed && (proof == Proof::kExchange || (proof == Proof::kTcp && !evidence.has_tcp_handshake()))) {
     if (!try_pace_adoption(now)) return std::nullopt;  // The evidence stays, so the flow's next packet tries again.
-    confirmation.is_adopted = true;
   }
+  // In mid-stream, a connection that a quota refused looks like one that predates the trackers, so neither is exempt.
   if (proof != Proof::kExchange) return confirmation;
+  confirmation.is_adopted = is_observed;
 
   if (!is_observed && !service.profile->exchange && address_index_.find(key.remote, key.server) < PairLevel::kStrong) {
     const bool is_repaired = (service.profile->rotating_tokens && evidence.has_accepted_other_token(summary)) ||

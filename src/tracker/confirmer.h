@@ -18,7 +18,7 @@ struct Confirmation {
   SessionKey key;
   ProofLevel level = ProofLevel::kWeak;
   uint8_t timeout_class = 0;
-  bool is_adopted = false;  ///< Learned in observe mode, outside the quotas.
+  bool is_adopted = false;  ///< An exchange in observe mode, which is outside the quotas.
   Proof proof = Proof::kNone;
   bool is_late = false;  ///< A late summary completed the proof.
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replication/model/timing.h"
+
 namespace seawall::simulation {
 namespace {
 
@@ -55,12 +57,15 @@ void SessionRegistry::on_step() {
   }
 }
 
-void SessionRegistry::on_packet_seen(const Node& /*node*/, size_t index) {
+void SessionRegistry::on_packet_seen(const Node& node, size_t index) {
   SessionRecord& record = records_[index];
   protected_[index] = is_protected(index);
   record.last_packet_time = world_.get_time();
   const size_t timeout_class = make_session_entry(index).value.timeout_class;
-  record.protected_until = std::max(record.protected_until, world_.get_time() + rules_.get_timeout_min(timeout_class));
+  // A thinned mirror may omit the packets that follow a copy. A power loss can lose a longer timeout that covered them.
+  const bool is_thinned = !node.is_filter() && !world_.scenario.changes_timeouts;
+  const Duration omitted_until = world_.get_time() + (is_thinned ? replication::kMirrorGapMax : 0ms);
+  record.protected_until = std::max(record.protected_until, omitted_until + rules_.get_timeout_min(timeout_class));
 }
 
 void SessionRegistry::on_table_sampled(const Node& node, const TableSample& previous) {

@@ -75,7 +75,8 @@ void print_report(const nlohmann::ordered_json& report) {
   }
   for (const auto& prefix : report["prefixes"]) {
     print_services(prefix, "uncovered_services",
-                   "running flows without a session. Wait for adoption, check the mirror, or deny them if hostile.");
+                   "running flows without a session. Wait for adoption, check the mirror and the service's "
+                   "max_sessions, or deny them if hostile.");
     print_services(prefix, "unlisted_services",
                    "sessions at closed ports. List these services, or no player can join.");
     print_services(prefix, "full_servers",

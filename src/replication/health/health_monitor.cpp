@@ -69,7 +69,7 @@ void HealthMonitor::update_health() {
   gate_.update_gate();
 
   Lease lease = lease_;
-  lease.margin_ticks = peers_.is_filter(peers_.get_local_id()) ? kFilterMarginTicks : kTrackerMarginTicks;
+  lease.margin_ticks = get_margin_ticks(peers_.is_filter(peers_.get_local_id()));
   const std::optional<NodeId> primary = view_.find_primary();
   if (primary && peers_.get_peer(*primary).summary.accepts_inserts.value_or(true)) insert_time_ = basis_;
   lease.has_tracker_quorum = clock_.is_recent(std::min(basis_, insert_time_), kResponseTimeout + kDiscoveryTime);

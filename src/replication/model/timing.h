@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 
 #include "base/time.h"
@@ -37,6 +38,11 @@ inline constexpr Duration kCurrentLease = std::chrono::milliseconds(120);
 inline constexpr Duration kDiscoveryTime = std::chrono::milliseconds(250);
 /// A full tick on a clock that runs 10% fast.
 inline constexpr Duration kLocalTickDuration = Duration(kTickDuration) * 11 / 10;
+/// A member counts a tick from the end of the previous one, but from at most this long before it learned of it. Round
+/// trips therefore do not lengthen ticks, and a run of ticks is shorter than nominal by this much at most.
+inline constexpr Duration kTickCreditMax = std::chrono::milliseconds(100);
+/// A mirror may omit a packet if it has copied one of the same flow within this true time before.
+inline constexpr Duration kMirrorGapMax = std::chrono::milliseconds(600);
 /// A ready node stays ready for this long while it swaps to a newly activated rule set.
 inline constexpr Duration kRuleSwapGrace = std::chrono::milliseconds(500);
 /// This long after an activation, a node without the set is not ready, even if its clock rate is 90% and ours is 200%.
@@ -48,6 +54,13 @@ inline constexpr Duration kMemberLease = std::chrono::seconds(1);
 /// Filters report a hit on an entry with active_until < tick + kFilterMarginTicks. Trackers report a tick earlier.
 inline constexpr int32_t kFilterMarginTicks = 2;
 inline constexpr int32_t kTrackerMarginTicks = 3;
+constexpr int32_t get_margin_ticks(bool is_filter) { return is_filter ? kFilterMarginTicks : kTrackerMarginTicks; }
+/// A refresh covers this part of the idle timeout in advance, in thousandths.
+inline constexpr int32_t kExtensionPerMilleMin = 570;
+inline constexpr int32_t kExtensionPerMilleMax = 630;
+constexpr int32_t compute_extension_ticks(int32_t timeout_ticks, int32_t per_mille = kExtensionPerMilleMax) {
+  return std::max(1, timeout_ticks * per_mille / 1000);
+}
 /// The ticks by which a hold outlasts the idle timeout.
 inline constexpr int32_t kHoldMarginTicks = 6;
 
@@ -61,8 +74,12 @@ static_assert(convert_from_slow_clock(kPollInterval + 2 * kPeerTimeout) < std::c
               "P1: a filter must notice silent voters, hear a peer that is ahead and withdraw within 250 ms");
 static_assert(kDiscoveryTime > kPollInterval + 2 * kPeerTimeout,
               "P2: a starting filter must notice silent voters and a peer that is ahead before it serves");
-static_assert(convert_from_fast_clock(kLocalTickDuration) >= kTickDuration, "P5: no tick may be short");
-static_assert(kHoldMarginTicks * kTickDuration > convert_from_slow_clock(kMemberLease) + kTickDuration,
+static_assert(convert_from_fast_clock(kLocalTickDuration) >= kTickDuration, "P5: a fast clock shortens no tick");
+static_assert(convert_from_slow_clock(kLocalTickDuration) * (1000 + kExtensionPerMilleMax) / 1000 < 2 * kTickDuration,
+              "P5: on slow clocks too, an extension and a timeout must end within twice the timeout");
+static_assert(kTrackerMarginTicks * kTickDuration - kTickCreditMax > kMirrorGapMax,
+              "P5: a tracker's margin must cover the packets that the mirror omits after a copy");
+static_assert(kHoldMarginTicks * kTickDuration - kTickCreditMax > convert_from_slow_clock(kMemberLease) + kTickDuration,
               "P5: a hold must cover the hits of a lost member whose lease still runs and whose tick lags");
 static_assert(kCurrentLease < kMemberLease && kFilterMarginTicks >= 2 && kTrackerMarginTicks >= kFilterMarginTicks,
               "P5: a ready node must be a member, and report every hit that the next tick would not cover");

@@ -26,7 +26,7 @@ void Observer::follow_store() {
   const bool is_new_table = std::exchange(generation_, store_.get_generation()) != store_.get_generation();
   if (std::exchange(tick_, store_.get_state().clock.tick) != store_.get_state().clock.tick || is_new_table ||
       !store_.is_verified()) {
-    tick_time_ = clock_.get_now();
+    tick_time_ = std::clamp(tick_time_ + kLocalTickDuration, clock_.get_now() - kTickCreditMax, clock_.get_now());
     local_.report.progress.reset();
   }
   if (std::exchange(resubmission_count_, store_.get_resubmission_count()) != store_.get_resubmission_count()) {
@@ -104,12 +104,13 @@ void Observer::remove_idle_entries(std::bitset<kTimeoutClassCount> timeout_class
   pass_start_.reset();
 }
 
-size_t Observer::submit_uncovered(Submission submission, int32_t margin_ticks, Duration delay) {
+size_t Observer::submit_uncovered(Submission submission, Duration delay) {
   submission.entries.clear();
   if (table_.get_counts().total >= compute_resubmission_limit(store_.get_state())) {
     table_.drop_unreplicated(submission.slot_indexes);
   }
-  table_.encode_uncovered(submission.slot_indexes, margin_ticks, submission.entries);
+  table_.encode_uncovered(submission.slot_indexes, get_margin_ticks(peers_.is_filter(peers_.get_local_id())),
+                          submission.entries);
   const size_t entry_count = submission.entry_count = submission.slot_indexes.size();
   if (entry_count != 0) submitter_.add(std::move(submission), delay);
   return entry_count;
@@ -119,7 +120,7 @@ void Observer::check_completed(Instant progress_due) {
   while (std::optional<Submission> submission = submitter_.take_completed()) {
     const size_t submitted_count = submission->entry_count;
     const bool is_awaited = submission->origin_time < progress_due && workers_passed_ >= progress_due;
-    if (submit_uncovered(std::move(*submission), kFilterMarginTicks, kPollInterval) < submitted_count && is_awaited) {
+    if (submit_uncovered(std::move(*submission), kPollInterval) < submitted_count && is_awaited) {
       ++local_.report.flush_count;
     }
   }
@@ -144,9 +145,7 @@ void Observer::collect_dirty(Instant progress_due) {
 
   Submission submission{SubmitKind::kRefresh, collected_through_};
   const bool is_complete = table_.take_dirty(count_max, submission.slot_indexes);
-  const bool is_filter = peers_.is_filter(peers_.get_local_id());
-  const size_t entry_count =
-      submit_uncovered(std::move(submission), is_filter ? kFilterMarginTicks : kTrackerMarginTicks, {});
+  const size_t entry_count = submit_uncovered(std::move(submission), {});
   is_busy_ = entry_count >= kBusyEntryCountMin;
   counters_.refreshes_reported += entry_count;
   if (is_complete) {

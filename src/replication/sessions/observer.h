@@ -35,8 +35,8 @@ class Observer {
   void check_completed(Instant progress_due);
   [[nodiscard]] Duration choose_collect_interval() const;
   void collect_dirty(Instant progress_due);
-  /// Submits the slots of `submission` that `margin_ticks` does not cover, and returns their count.
-  size_t submit_uncovered(Submission submission, int32_t margin_ticks, Duration delay);
+  /// Submits the slots of `submission` that this node's margin does not cover, and returns their count.
+  size_t submit_uncovered(Submission submission, Duration delay);
 
   SessionTable& table_;
   Counters& counters_;

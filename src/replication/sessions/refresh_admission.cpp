@@ -67,8 +67,10 @@ size_t RefreshAdmission::admit_strong_refreshes(ByteView& submitted, bool may_ha
   for (Refresh& refresh : std::span(refreshes).first(group_size)) {
     PackedEntry entry = read_packed_entry(refresh.encoded);
     entry.state.bits = refresh.state_bits;
-    uint64_t& recent_term = recent_terms_[reduce_to_range(refresh.term, recent_terms_.size())];
-    const auto is_new = static_cast<size_t>(std::exchange(recent_term, refresh.term) != refresh.term);
+    auto& [latest, previous] = recent_terms_[reduce_to_range(refresh.term, recent_terms_.size())];
+    const auto is_new = static_cast<size_t>(latest != refresh.term) & static_cast<size_t>(previous != refresh.term);
+    previous = latest != refresh.term ? latest : previous;
+    latest = refresh.term;
     if (may_have_stale_classes || entry.state.get_proof() != ProofLevel::kStrong) {
       if (is_new != 0) weak_entries_.push_back(entry.unpack(state.clock.tick));
       continue;

@@ -19,7 +19,7 @@ inline uint64_t compute_resubmission_limit(const ReplicatedState& state) { retur
 class RefreshAdmission {
  public:
   explicit RefreshAdmission(Core& core)
-      : table_(core.table), counters_(core.counters), store_(core.store), recent_terms_(core.options.chunk_bytes) {}
+      : table_(core.table), counters_(core.counters), store_(core.store), recent_terms_(core.options.chunk_bytes / 2) {}
 
   /// Appends to `accepted` the encoded entries that the log needs for `submitted`, and returns their count.
   size_t admit_refreshes(ByteView submitted, bool may_have_stale_classes, Bytes& accepted);
@@ -34,9 +34,9 @@ class RefreshAdmission {
   const SessionTable& table_;
   Counters& counters_;
   const Store& store_;
-  /// A direct-mapped cache of the keyed hashes of admitted entries, with their stamps. A miss only lets a duplicate
+  /// A two-way cache of the keyed hashes of admitted entries, with their stamps. A miss only lets a duplicate
   /// through, which merges harmlessly.
-  std::vector<uint64_t> recent_terms_;
+  std::vector<std::array<uint64_t, 2>> recent_terms_;
   Bytes fitting_entries_;
   std::vector<SessionEntry> weak_entries_;
   std::vector<SessionEntry> stamped_entries_;

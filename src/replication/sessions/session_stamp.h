@@ -24,10 +24,12 @@ T& select_by_key(std::vector<T>& values, const SessionKey& key) {
   return values[reduce_to_range(mix_key(key), values.size())];
 }
 
-/// The next refresh is due after 0.3 to 0.5 of the timeout, by key, so that sessions that start together drift apart.
+/// The extension varies by key, so that the refreshes of sessions that start together drift apart.
 inline Tick compute_active_until(const ReplicatedState& state, uint64_t key_hash, uint8_t timeout_class) {
-  const auto per_mille = static_cast<int32_t>(300 + reduce_to_range(key_hash, 201));
-  const int32_t extension = std::max(1, state.timeouts.at(timeout_class).next_ticks * per_mille / 1000);
+  const auto offset =
+      static_cast<int32_t>(reduce_to_range(key_hash, kExtensionPerMilleMax - kExtensionPerMilleMin + 1));
+  const int32_t extension =
+      compute_extension_ticks(state.timeouts.at(timeout_class).next_ticks, kExtensionPerMilleMin + offset);
   return state.clock.tick + kFilterMarginTicks + extension;
 }
 
@@ -60,8 +62,9 @@ inline void update_adopted(const ReplicatedState& state, const SessionEntry& sub
   }
   // A refresh has the class that its reporter knew, so this value must also exceed any such stamp of the next ticks.
   // `new_ticks` does not count toward the old timeout, because a later rule set can lower it before that has passed.
-  const Tick tick_min = state.clock.tick + kFilterMarginTicks + kTrackerMarginTicks +
-                        (new_ticks < old_timeout.ticks ? old_timeout.ticks : old_timeout.next_ticks / 2);
+  const Tick tick_min =
+      state.clock.tick + kFilterMarginTicks + kTrackerMarginTicks +
+      (new_ticks < old_timeout.ticks ? old_timeout.ticks : compute_extension_ticks(old_timeout.next_ticks));
   const Tick active_until =
       std::max({stored.active_until + 1, tick_min, compute_active_until(state, submitted.key, new_class)});
   accepted.push_back({submitted.key, {active_until, std::max(submitted.value.proof, stored.proof), new_class}});

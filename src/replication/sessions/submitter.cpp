@@ -61,7 +61,8 @@ void Submitter::remove_covered_refreshes(Pending& pending) {
   if (submission.kind != SubmitKind::kRefresh || clock_.is_recent(pending.encode_time, kResponseTimeout)) return;
   pending.encode_time = clock_.get_now();
   submission.entries.clear();
-  table_.encode_uncovered(submission.slot_indexes, kFilterMarginTicks, submission.entries);
+  table_.encode_uncovered(submission.slot_indexes, get_margin_ticks(peers_.is_filter(peers_.get_local_id())),
+                          submission.entries);
   entry_count_ -= submission.entry_count - submission.slot_indexes.size();
   submission.entry_count = submission.slot_indexes.size();
 }

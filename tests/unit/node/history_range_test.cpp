@@ -32,7 +32,7 @@ TEST(HistoryRange, RangeContainsALastPacketAtACutOffFilter) {
     };
     const SessionEntry entry{{Address::from_ipv4(1), Address::from_ipv4(2)}, {.proof = ProofLevel::kStrong}};
     tracker.replica.submit_inserts({&entry, 1}, InsertKind::kConfirmed, cluster.now);
-    record_history(13);  // After half of kIdleTimeout, a packet needs a refresh.
+    record_history(16);  // Once the first extension has ended, a packet needs a refresh.
 
     for (const auto& [id, node] : cluster.nodes) {
       if (is_cut_off && id != kFilter) cluster.cut_link(id, kFilter);

@@ -1,11 +1,15 @@
 #include <gtest/gtest.h>
 
 #include "replication/model/messages.h"
+#include "replication/model/timing.h"
 #include "session/entry_codec.h"
 #include "tests/unit/replication/test_cluster.h"
 
 namespace seawall::replication {
 namespace {
+
+/// After this long, a packet of any session with the timeout of TestCluster needs a refresh.
+constexpr Duration kRefreshDueTime = 7600ms;
 
 SessionKey make_key(uint32_t index) { return {Address::from_ipv4(index + 1), Address::from_ipv4(0)}; }
 
@@ -21,7 +25,7 @@ TEST(RefreshTest, RefreshDoesNotUndoAnUncommittedUpgradeAcrossATick) {
   cluster.start_all();
   ASSERT_EQ(cluster.insert_sessions(kSessionCount, ProofLevel::kWeak), kSessionCount);
   cluster.link_delay = 8ms;
-  cluster.run_for(6500ms);
+  cluster.run_for(kRefreshDueTime);
   const NodeId primary = cluster.get_primary();
   for (uint32_t index = 0; index < kSessionCount; ++index) {
     const SessionEntry upgrade{make_key(index), {.proof = ProofLevel::kStrong}};
@@ -41,7 +45,7 @@ TEST(RefreshTest, ResentRefreshRevivesNoSessionThatAnotherNodeHadCovered) {
   TestCluster cluster{3, 2};
   cluster.start_all();
   ASSERT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
-  cluster.run_for(7s);
+  cluster.run_for(kRefreshDueTime);
   const SessionTable& table = cluster.get_node(kOtherFilter).table;
   // The filter stays current through the backups and hears the primary, but its submissions are lost.
   cluster.cut_links.insert({kFilter, cluster.get_primary()});
@@ -54,13 +58,44 @@ TEST(RefreshTest, ResentRefreshRevivesNoSessionThatAnotherNodeHadCovered) {
   EXPECT_TRUE(cluster.are_all_ready());
 }
 
+TEST(RefreshTest, SessionsExpireWithinTwiceALongTimeoutOnSlowClocksAndDistantLinks) {
+  constexpr std::chrono::seconds kTimeout = 120s;
+  TestCluster cluster{3, 1};
+  cluster.limits.timeouts.fill(kTimeout);
+  cluster.start_all();
+  ASSERT_EQ(cluster.insert_sessions(200, ProofLevel::kStrong), 200);
+  cluster.link_delay = 20ms;
+  // Every clock of the test is taken to be 10% slow, so this is 2 * kTimeout + 2 s of true time.
+  const Duration expiry_bound = (2 * kTimeout + 2000ms) * 9 / 10;
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_node(3).table.get_counts().total == 0; }, expiry_bound));
+}
+
+TEST(RefreshTest, CopyCoversThePacketsThatTheMirrorOmitsAfterIt) {
+  constexpr std::chrono::seconds kTimeout = 2s;
+  constexpr uint32_t kSessionCount = 200;
+  TestCluster cluster{3, 1};
+  cluster.limits.timeouts.fill(kTimeout);
+  cluster.start_all();
+  ASSERT_EQ(cluster.insert_sessions(kSessionCount, ProofLevel::kStrong), kSessionCount);
+  // Every clock of the test is taken to be 10% fast. The copies span the ticks around the first refresh.
+  const Duration lifetime_min = (kTimeout + kMirrorGapMax) * 11 / 10;
+  const Duration copy_interval = 10ms;
+  for (uint32_t step = 0; step < kSessionCount + lifetime_min / copy_interval; ++step) {
+    if (step < kSessionCount) observe_keys(cluster, 1, {make_key(step)});
+    if (const int64_t index = step - lifetime_min / copy_interval; index >= 0) {
+      ASSERT_TRUE(cluster.get_node(3).table.find(make_key(index)).value_or(StoredSession{}).is_live) << index;
+    }
+    cluster.run_for(copy_interval);
+  }
+}
+
 TEST(RefreshTest, RefreshDoesNotUndoAChangeOfClass) {
   constexpr uint32_t kSessionCount = 1000;
   TestCluster cluster{3, 2};
   cluster.start_all();
   ASSERT_EQ(cluster.insert_sessions(kSessionCount, ProofLevel::kStrong), kSessionCount);
   cluster.link_delay = 8ms;
-  cluster.run_for(6500ms);
+  cluster.run_for(kRefreshDueTime);
   for (uint32_t index = 0; index < kSessionCount; ++index) {
     const SessionEntry entry{make_key(index), {.proof = ProofLevel::kStrong, .timeout_class = 1}};
     cluster.get_node(0).replica.submit_inserts({&entry, 1}, InsertKind::kAdopted, cluster.now);
@@ -149,7 +184,7 @@ TEST(RefreshTest, SlowPrimaryOfSeventyTwoNodesReceivesEachReportOnce) {
   cluster.options.ring_bytes_max = size_t{2} << 20;
   cluster.start_all();
   cluster.insert_sessions(kSessionCount, ProofLevel::kStrong);
-  cluster.run_for(6500ms);
+  cluster.run_for(kRefreshDueTime);
   const NodeId primary = cluster.get_primary();
   const Status before = cluster.get_node(primary).get_status();
   ASSERT_EQ(before.counts.total, kSessionCount);

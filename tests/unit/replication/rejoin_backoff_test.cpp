@@ -30,6 +30,7 @@ class RejoinBackoffTest : public testing::Test {
 
 TEST_F(RejoinBackoffTest, CrashLoopLetsANearlyFullTableExpire) {
   start_cluster();
+  cluster.run_for(3s);  // The sessions become due for expiry just after the first hold.
   cluster.start_node(kFilter);
   ASSERT_TRUE(wait_until_ready(kFilter, 5s));
   for (int crash_index = 0; crash_index < 6; ++crash_index) {

@@ -68,7 +68,7 @@ TEST_F(HistoryTest, ConvertsTicksToTheTimesAtWhichTheyPassed) {
   ASSERT_EQ(records.size(), 2);
   EXPECT_EQ(records[0].entry.value.proof, ProofLevel::kStrong);
   EXPECT_EQ(records[0].start, kEpoch + 10s);
-  EXPECT_EQ(records[0].last_activity_min, kEpoch + 48s);
+  EXPECT_EQ(records[0].last_activity_min, kEpoch + 45s);
   EXPECT_EQ(records[0].last_activity_max, kEpoch + 60s);
   EXPECT_EQ(records[0].end, kEpoch + 80s);
   EXPECT_EQ(records[1].start, kEpoch + 120s);
@@ -82,12 +82,12 @@ TEST_F(HistoryTest, BoundsTheLastActivityByTheTimeoutWhileTheHorizonIsStillClose
     block.timeouts = {4000};
     query.add_block(block);
   }
-  query.add_live_session({kKey, {get_tick(1050), ProofLevel::kWeak}});
+  query.add_live_session({kKey, {get_tick(1310), ProofLevel::kWeak}});
   EXPECT_EQ(query.take_records().at(0).last_activity_min, kEpoch + 48s);
 }
 
 TEST_F(HistoryTest, BoundsTheLastActivityByTheTimeoutThatAppliedThen) {
-  for (const auto& [active_second, expected_min] : {std::pair{140, 38s}, {190, 178s}}) {
+  for (const auto& [active_second, expected_min] : {std::pair{140, 12s}, {190, 175s}}) {
     HistoryQuery query({}, kEpoch, kEpoch + 1h);
     for (int second = 0; second < 200; ++second) {
       HistoryBlock block = make_block(second);
@@ -100,7 +100,7 @@ TEST_F(HistoryTest, BoundsTheLastActivityByTheTimeoutThatAppliedThen) {
 }
 
 TEST_F(HistoryTest, ExtendsOnlyTheRangesThatContainTheReturnOfALostNode) {
-  for (const auto& [active_second, expected_min] : {std::pair{60, 48s}, {88, 18s}, {120, 108s}}) {
+  for (const auto& [active_second, expected_min] : {std::pair{60, 45s}, {88, 18s}, {120, 105s}}) {
     HistoryQuery query({}, kEpoch, kEpoch + 1h);
     for (int second = 0; second < 130; ++second) {
       HistoryBlock block = make_block(second);
@@ -201,8 +201,8 @@ TEST_F(ClassChangeHistoryTest, ReturnToTheFirstClassIsNoPacket) {
 }
 
 TEST_F(ClassChangeHistoryTest, IgnoresAChangeAtAnotherServiceOrBeforeTheLastRefresh) {
-  EXPECT_EQ(find_last_activity_min(0, {{kEpoch + 80s, kTimeoutClassesChanged, "198.51.100.7:1 "}}), kEpoch + 78s);
-  EXPECT_EQ(find_last_activity_min(0, {{kEpoch + 50s, kTimeoutClassesChanged, ""}}), kEpoch + 78s);
+  EXPECT_EQ(find_last_activity_min(0, {{kEpoch + 80s, kTimeoutClassesChanged, "198.51.100.7:1 "}}), kEpoch + 75s);
+  EXPECT_EQ(find_last_activity_min(0, {{kEpoch + 50s, kTimeoutClassesChanged, ""}}), kEpoch + 75s);
 }
 
 TEST_F(HistoryTest, SelectsByPeriodAndByEitherEnd) {

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -175,7 +174,7 @@ TEST(Confirmer, AdoptsByModeAndByTheAddressHistory) {
   }
 }
 
-TEST(Confirmer, AdoptsARunningTcpFlowOutsideTheQuotasOnlyInObserveMode) {
+TEST(Confirmer, ConfirmsARunningTcpFlowWithinTheQuotasInEveryMode) {
   for (const std::string_view mode : {"observe", "enforce"}) {
     TestTracker tracker(make_spec("generic", mode));
     for (const bool is_outbound : {true, false}) {
@@ -183,7 +182,8 @@ TEST(Confirmer, AdoptsARunningTcpFlowOutsideTheQuotasOnlyInObserveMode) {
       segment.tcp_flags = kTcpAck;
       tracker.mirror_packet(segment);
     }
-    EXPECT_EQ(tracker.confirmations.at(0).is_adopted, mode == "observe");
+    EXPECT_EQ(tracker.confirmations.at(0).level, ProofLevel::kStrong) << mode;
+    EXPECT_FALSE(tracker.confirmations.at(0).is_adopted) << mode;
   }
 }
 
@@ -219,7 +219,6 @@ TEST(Confirmer, KeepsARefusedTcpFlowWithinTheQuotasAfterALongSilence) {
   EXPECT_FALSE(tracker.confirmations.back().is_adopted);
 }
 
-// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
 TEST(Confirmer, KeepsARefusedTcpFlowWithinTheQuotasAfterAnEviction) {
   constexpr uint32_t kCacheCapacity = 16;
   TestTracker tracker(make_spec("generic", "observe"), {kCacheCapacity, 200'000});
@@ -229,7 +228,7 @@ TEST(Confirmer, KeepsARefusedTcpFlowWithinTheQuotasAfterAnEviction) {
   for (uint32_t index = 0; index < kCacheCapacity; ++index) tracker.mirror_exchange(make_key(index));
   mirror_round_trip(tracker, kTcpAck);
   ASSERT_EQ(tracker.confirmations.back().key, kTcpKey);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(tracker.confirmations.back().is_adopted), "is_adopted");
+  EXPECT_FALSE(tracker.confirmations.back().is_adopted);
 }
 
 TEST(Confirmer, DiscardsUnconfirmedEvidenceAfterItsLifetime) {
