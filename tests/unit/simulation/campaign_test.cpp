@@ -69,18 +69,14 @@ TEST(Campaign, InsertsWaitForASecondRouterThatUsesOnlyACutOffFilter) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(findings.contains(Finding::kKnownIssueHiddenRouter)), "HiddenRouter");
 }
 
-/// Marks `seed` as expected to fail: a known issue of the README.
-void expect_known_violation(uint64_t seed) {
-  const Findings findings = Simulation(extend_scenario(generate_scenario(seed), true)).run_scenario().findings;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_violation(findings)), "has_violation");
-}
-
 TEST(Campaign, OutdatedVolumeThatReturnsFirstLosesNoSessionAcrossRestarts) {
   for (const uint64_t seed : {11'855, 11'893, 13'154})
     expect_no_violation(extend_scenario(generate_scenario(seed), true), "hide-volume {2}");
 }
 
-TEST(Campaign, LongPauseOfThePrimaryRevivesNoSession) { expect_known_violation(16'098); }
+TEST(Campaign, LongPauseOfThePrimaryRevivesNoSession) {
+  expect_no_violation(extend_scenario(generate_scenario(16'098), true), "pause-with-clock {2} start=3864");
+}
 
 TEST(Campaign, SuccessivePrimariesDoNotBothGrantTheirOwnStop) {
   expect_no_violation(extend_scenario(generate_scenario(9753), true), "stop {0,1,2,3,4,5,6} start=2789");
