@@ -65,6 +65,9 @@ std::optional<Confirmation> Confirmer::confirm_flow(const FlowSummary& summary, 
   const auto& service = rules.find_server(*prefix, key.server).policy->find_service(key.transport, key.server_port);
   Confirmation confirmation{key, ProofLevel::kStrong, static_cast<uint8_t>(service.timeout_class), false, proof};
 
+  if (proof == Proof::kTcp && evidence.awaits_tcp_client() && service.profile->checks_tcp_handshake())
+    return std::nullopt;
+
   const bool is_observed = prefix->mode == rules::Mode::kObserve;
   if (proof == Proof::kExchange && !service.profile->exchange && !service.profile->has_strong_proof()) {
     return std::nullopt;

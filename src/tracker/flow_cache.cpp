@@ -14,7 +14,7 @@ uint8_t compute_weight(uint32_t flow_count) {
 
 /// Returns true for the server's SYN, and for its packet with a token that the remote can echo.
 bool is_server_challenge(const FlowSummary& summary) {
-  if (summary.key.transport == Transport::kTcp) return summary.is_handshake;
+  if (summary.key.transport == Transport::kTcp) return summary.is_outbound && summary.is_handshake;
   return summary.is_outbound && summary.token != kUnusableToken;
 }
 

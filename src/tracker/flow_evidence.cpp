@@ -84,6 +84,12 @@ void FlowEvidence::add_summary(const FlowSummary& summary, bool is_late) {
 }
 
 void FlowEvidence::add_tcp_summary(const FlowSummary& summary) {
+  if (!is_confirmed_ && two_way_age_ < kAcceptedSegmentCount) {
+    const bool is_new_data = summary.is_outbound && !summary.is_handshake && !summary.is_bare_acknowledgement &&
+                             is_after(static_cast<uint32_t>(summary.token), tcp_.segment_ends[1]);
+    two_way_age_ =
+        !summary.is_outbound && summary.is_handshake ? kAcceptedSegmentCount : two_way_age_ + (is_new_data ? 1 : 0);
+  }
   if (summary.is_outbound) {
     add_tcp_segment(summary);
   } else {

@@ -47,6 +47,9 @@ class FlowEvidence {
   static constexpr unsigned kRoundCountWithToken = 3;
   static constexpr unsigned kRoundCountWithoutToken = 10;
 
+  /// A refusal takes one segment with a message, and one with the FIN.
+  static constexpr unsigned kAcceptedSegmentCount = 4;
+
   /// Accounts for the time since the flow's previous summary. Call it before add_summary.
   void advance_time(FlowTime previous, FlowTime now);
 
@@ -73,6 +76,10 @@ class FlowEvidence {
   bool is_mature() const;
   /// The server's SYN was seen, for this proof or an earlier one, so the flow is not adopted in mid-stream.
   bool has_tcp_handshake() const { return has_handshake_ || earlier_proof_ == Proof::kTcp; }
+
+  /// Returns whether a new TCP connection has yet to show that its client speaks the profile's protocol: by a payload
+  /// that matches, or by more data from the server than a refusal takes.
+  bool awaits_tcp_client() const { return has_handshake_ && !is_confirmed_ && two_way_age_ < kAcceptedSegmentCount; }
 
   /// Accounts for `summary` of a flow that has an exchange but not its profile's proof. Returns true once the server
   /// has treated the flow as connected for so long that the mirror has probably lost a packet of the handshake.
@@ -137,7 +144,8 @@ class FlowEvidence {
   bool has_ignored_remote_packet_ : 1 = false;  ///< See has_exchange.
   /// Saturating, in units of 2^24 ns: since the confirmation, the first remote UDP packet, round or segment end.
   uint32_t timer_ : 9 = 0;
-  /// Until the first confirmation, the rounds of try_repair. Then the time of two-way traffic, in units of 2^27 ns.
+  /// Until the first confirmation, the rounds of try_repair or the progress towards kAcceptedSegmentCount. Then the
+  /// time of two-way traffic, in units of 2^27 ns.
   uint32_t two_way_age_ : 7 = 0;
   uint32_t server_payload_hash_ : 1 = 0;  ///< UDP: of the last round. TCP: selects the next awaited segment.
   uint32_t try_count_ : 4 = 0;

@@ -20,7 +20,7 @@ struct FlowSummary {
   uint32_t payload_hash = 0;
   bool is_outbound = false;
   bool has_token = false;
-  /// TCP: the server's SYN. UDP: the server's verdict.
+  /// TCP: the server's SYN, or the remote's segment that matches `tcp_handshakes`. UDP: the server's verdict.
   bool is_handshake = false;
   /// The profile has the companion proof, and the remote address has a strong TCP session with the server.
   bool is_companion = false;

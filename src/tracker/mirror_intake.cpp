@@ -45,6 +45,8 @@ std::span<FlowSummary> MirrorIntake::process_datagrams(std::span<const ByteView>
     rule_version_ = rules->get_version();
     can_upgrade_ = std::ranges::any_of(rules->get_spec().profiles,
                                        [](const auto& entry) { return entry.second.has_strong_proof(); });
+    checks_tcp_handshakes_ = std::ranges::any_of(rules->get_spec().profiles,
+                                                 [](const auto& entry) { return entry.second.checks_tcp_handshake(); });
   }
 
   select_candidates();
@@ -188,6 +190,11 @@ void MirrorIntake::sample_sessions(SummaryShedder& shedder) {
     const uint64_t flow_hash = hashed_keys_[candidate.index].hash;
     if (key.transport == Transport::kTcp) {
       bool is_kept = summarize_tcp(packet, *summary);
+      if (checks_tcp_handshakes_ && !packet.is_outbound() && packet.payload_length != 0) {
+        const std::optional<rules::PatternList>& patterns = find_service().profile->tcp_handshakes;
+        summary->is_handshake =
+            patterns && patterns->matches({packet.payload, packet.captured_payload_length}, packet.payload_length);
+      }
       if (shedder != nullptr && is_kept) is_kept = shedder->select_summary(*summary, find_service(), flow_hash);
       summary += to_opaque_count(is_kept);
       // A SYN-ACK or a RST may answer a spoofed packet. Any other segment from a closed port belongs to a connection.

@@ -87,7 +87,8 @@ class MirrorIntake {
   PayloadChangeCache payload_changes_;
   ProbeReplyCollector probe_reply_collector_;
   uint64_t rule_version_ = 0;
-  bool can_upgrade_ = false;  ///< Some profile has a strong proof, so packets of weak sessions need a look.
+  bool can_upgrade_ = false;            ///< Some profile has a strong proof, so packets of weak sessions need a look.
+  bool checks_tcp_handshakes_ = false;  ///< Of some profile.
   size_t next_sample_index_ = 0;
 
   size_t count_ = 0;  ///< Of the next three arrays.

@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "config/toml_reader.h"
+#include "rules/model/added_fields.h"
 #include "rules/model/profile.h"
 
 namespace seawall::rules {
@@ -120,6 +121,13 @@ std::string format_list(std::string_view key, const std::vector<Item>& items, st
   return text + "]\n";
 }
 
+/// For a key whose absence differs from an empty list.
+template <typename Item>
+std::string format_stated_list(std::string_view key, const std::vector<Item>& items,
+                               std::string (*format)(const Item&)) {
+  return items.empty() ? fmt::format("{} = []\n", key) : format_list(key, items, format);
+}
+
 std::string format_admission_keys(const Profile& profile) {
   std::string text;
   if (profile.prerequisite != Prerequisite::kNone) {
@@ -128,9 +136,11 @@ std::string format_admission_keys(const Profile& profile) {
   for (const auto& [key, member] : kRateFields) {
     if (profile.*member != 0) text += fmt::format("{} = {}\n", key, profile.*member);
   }
-  if (const auto& queries = profile.cached_queries) {
-    text += queries->empty() ? "cached_queries = []\n"
-                             : format_list("cached_queries", *queries, format_cached_query_fields);
+  if (profile.cached_queries) {
+    text += format_stated_list("cached_queries", *profile.cached_queries, format_cached_query_fields);
+  }
+  if (profile.tcp_handshakes) {
+    text += format_stated_list("tcp_handshakes", profile.tcp_handshakes->get_patterns(), format_pattern_fields);
   }
   return text + format_list("first_packets", profile.first_packets.get_patterns(), format_pattern_fields);
 }
@@ -192,6 +202,7 @@ Profile parse_profile(std::string name, const TomlTable& table) {
                   table.get_enum("requires", kPrerequisiteNames, Prerequisite::kNone)};
   for (const auto& [key, member] : kRateFields) profile.*member = table.get_integer<uint32_t>(key, 1, UINT32_MAX, 0);
   profile.rotating_tokens = table.get_boolean("rotating_tokens", false);
+  if (table.contains("tcp_handshakes")) profile.tcp_handshakes = parse_list(table, "tcp_handshakes", parse_pattern);
   if (table.contains("cached_queries")) {
     profile.cached_queries = parse_cached_queries(table);
     for (const CachedQuery& query : *profile.cached_queries) {
@@ -224,7 +235,8 @@ std::string format_profile(const Profile& profile) {
   return fmt::format("timeout = \"{}\"\nexchange = {}\n", format_enum(profile.timeout_class, kTimeoutClassNames),
                      profile.exchange) +
          (profile.companion ? "companion = true\n" : "") + (profile.rotating_tokens ? "rotating_tokens = true\n" : "") +
-         format_admission_keys(profile) + format_list("server_tokens", server_tokens, format_location_fields) +
+         format_admission_keys(remove_implied_fields(profile)) +
+         format_list("server_tokens", server_tokens, format_location_fields) +
          format_list("remote_tokens", profile.remote_tokens, format_location_fields) +
          format_list("refusals", refusals, format_pattern_fields) +
          format_list("verdicts", profile.verdicts.get_patterns(), format_pattern_fields) +

@@ -14,7 +14,20 @@ Profile remove_added_fields(const Profile& profile) {
 
 void complete_shipped_profile(Profile& profile) {
   const auto shipped = std::ranges::find(get_shipped_profiles(), profile.name, &Profile::name);
-  if (shipped != get_shipped_profiles().end() && profile == remove_added_fields(*shipped)) profile = *shipped;
+  if (shipped == get_shipped_profiles().end()) return;
+  const Profile format1_profile = remove_added_fields(*shipped);
+  if (profile == format1_profile) {
+    profile = *shipped;
+  } else if (!profile.tcp_handshakes && shipped->tcp_handshakes && remove_added_fields(profile) == format1_profile) {
+    profile.tcp_handshakes = shipped->tcp_handshakes;
+  }
+}
+
+Profile remove_implied_fields(Profile profile) {
+  Profile implied = remove_added_fields(profile);
+  complete_shipped_profile(implied);
+  if (profile.tcp_handshakes == implied.tcp_handshakes) profile.tcp_handshakes.reset();
+  return profile;
 }
 
 std::string FieldPath::format_name() const {

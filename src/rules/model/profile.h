@@ -135,7 +135,7 @@ inline constexpr std::array<EnumName<Prerequisite>, 3> kPrerequisiteNames{
     {{"none", Prerequisite::kNone}, {"retry", Prerequisite::kRetry}, {"tcp_session", Prerequisite::kTcpSession}}};
 
 /// Describes, as data, how the UDP flows of one application prove that their remote address is not spoofed.
-/// TCP needs no description: it always has the TCP proof.
+/// TCP always has the TCP proof, which only `tcp_handshakes` affects.
 struct Profile {
   std::string name;
   TimeoutClass timeout_class = TimeoutClass::kUdp;
@@ -169,6 +169,11 @@ struct Profile {
   bool rotating_tokens = false;
   /// Without a value, the shipped ones apply. Either kind applies only as far as `queries` lists it.
   std::optional<std::vector<CachedQuery>> cached_queries;
+  /// The payloads with which a TCP client starts. A new connection gets its session only after one of them, or after
+  /// the server has kept sending. Without a value, those of the shipped profile that this one copies apply.
+  std::optional<PatternList> tcp_handshakes;
+
+  [[nodiscard]] bool checks_tcp_handshake() const { return tcp_handshakes && !tcp_handshakes->get_patterns().empty(); }
 
   [[nodiscard]] std::span<const CachedQuery> get_cached_queries() const {
     return cached_queries ? *cached_queries : get_shipped_cached_queries();

@@ -40,6 +40,7 @@ const std::vector<Case> kOwnCases{
     {"ddnet.pcap", "ddnet", 8303, 63315, "query", kNone, kNone, kNone},
     {"dtls.pcap", "dtls", 4433, 34371, kJoin, kStrong, kMature, kNone},
     {"enet.pcap", "enet", 30120, 43819, kJoin, kWeak, kMature, kWeak},
+    {"minecraft.pcap", "minecraft", 25565, 39826, kJoin, kStrong, kStrong, kStrong},  // node-minecraft-protocol
     {"minetest.pcap", "minetest", 30000, 48992, kJoin, kWeak, kMature, kWeak},
     {"mumble.pcap", "mumble", 64738, 58164, kJoin, kStrong, kStrong, kStrong},
     {"mumble.pcap", "mumble", 64738, 53580, "admitted established", kStrong, kStrong, kStrong},
@@ -54,6 +55,7 @@ const std::vector<Case> kOwnCases{
     {"turn.pcap", "turn", 3478, 52522, "query", kNone, kNone, kNone},
     {"turn.pcap", "turn", 3478, 52506, kJoin, kStrong, kMature, kNone},
     {"turn.pcap", "turn", 3478, 56329, kJoin, kStrong, kMature, kNone},
+    {"webrtc.pcap", "nethernet", 45352, 48293, "admitted established", kStrong, kMature, kWeak},  // Chromium
 };
 
 const std::vector<Case> kPublicCases{
@@ -133,8 +135,8 @@ struct ReplayResult {
 
 ReplayResult replay_capture(const Capture& capture, size_t first_index, const char* profile, const char* mode) {
   tracker::TestTracker tracker(rules::parse_rules(
-      fmt::format("version = 1\nprotected = [{{ prefix = '{}', mode = '{}', services = ['tcp/*', 'udp/*:{}'] }}]",
-                  to_string(capture.key->server), mode, profile),
+      fmt::format("version = 1\nprotected = [{{ prefix = '{}', mode = '{}', services = ['tcp/*:{}', 'udp/*:{}'] }}]",
+                  to_string(capture.key->server), mode, profile, profile),
       "replay.toml"));
   filter::SharedState state(tracker.table, tracker.address_index, {.flow_cache_line_count = 1024});
   filter::Filter filter(state);

@@ -4,6 +4,9 @@
 
 #include "config/toml_reader.h"
 #include "rules/formats/codec.h"
+#include "rules/formats/formatter.h"
+#include "rules/formats/parser.h"
+#include "rules/model/added_fields.h"
 
 namespace seawall::rules {
 namespace {
@@ -12,6 +15,7 @@ Profile parse_text(const std::string& name, const std::string& text) {
   const TomlDocument document = TomlDocument::parse(text, "rules.toml");
   Profile profile = parse_profile(name, document.get_root());
   document.refuse_unknown_keys();
+  complete_shipped_profile(profile);
   return profile;
 }
 
@@ -41,6 +45,20 @@ TEST(Profile, SurvivesBothEncodings) {
         << profile.name;
     ByteReader truncated(ByteView(bytes).first(bytes.size() - 1));
     EXPECT_THROW(decode_profile(truncated), DecodeError);
+  }
+}
+
+TEST(Profile, ShippedOnesNeedNoNewKeyOrFormat) {
+  for (const Profile& profile : get_shipped_profiles()) {
+    const Spec spec = parse_rules(
+        "version = 1\n[site]\nflows_per_second = 5\n[[protected]]\nprefix = '203.0.113.0/24'\nservices = 'udp/1:" +
+            profile.name + "'",
+        "rules.toml");
+    EXPECT_EQ(decode_header(encode(spec)).format, 2) << profile.name;
+    EXPECT_EQ(decode(encode(spec)), spec) << profile.name;
+    const std::string text = format_rules(spec);
+    EXPECT_THAT(text, testing::Not(testing::ContainsRegex("tcp_handshakes|cached_queries|query_reply_")));
+    EXPECT_EQ(parse_rules(text, "rules.toml"), spec) << profile.name;
   }
 }
 

@@ -33,6 +33,10 @@ Step make_udp(bool is_outbound, std::string_view payload, size_t size_min = 0) {
   return step;
 }
 
+Step make_tcp_data(uint32_t acknowledgement, std::string_view payload) {
+  return {kIn, parse_payload(payload), Transport::kTcp, kTcpAck, 11, acknowledgement};
+}
+
 struct Case {
   const char* description;
   const char* profile;
@@ -75,6 +79,13 @@ const std::vector<Case> kCases{
     {"remote RST", "generic", kNone, {make_tcp(kOut, kTcpSyn, 500, 0), make_tcp(kIn, kTcpRst | kTcpAck, 0, 501)}},
     {"remote that acknowledges itself", "generic", kNone, {make_tcp(kIn, kSynAck, 500, 501), make_tcp(kIn, kTcpAck, 501, 501)}},
 
+    {"Minecraft login", "minecraft", kStrong,
+     {make_tcp(kOut, kSynAck, 500, 11), make_tcp(kIn, kTcpAck, 11, 501), make_tcp_data(501, "10 00 8706 09 'localhost' 63dd 02")}},
+    {"Minecraft login through a proxy", "minecraft", kStrong, {make_tcp(kOut, kSynAck, 500, 11), make_tcp_data(501, "8c04 00 8706 8404")}},
+    {"Minecraft in mid-stream", "minecraft", kStrong, {make_tcp(kOut, kTcpAck, 500, 11, 40), make_tcp(kIn, kTcpAck, 11, 540)}},
+    {"blind Minecraft handshake", "minecraft", kNone, {make_tcp(kOut, kSynAck, 500, 11), make_tcp_data(777, "10 00 8706")}},
+    {"idle connection to Minecraft", "minecraft", kNone, {make_tcp(kOut, kSynAck, 500, 11), make_tcp(kIn, kTcpAck, 11, 501)}},
+
     {"exchange", "generic", kWeak, {make_udp(kIn, "01"), make_udp(kOut, "02"), make_udp(kIn, "03")}},
     {"answered UDP packet", "generic", kNone, {make_udp(kIn, "01"), make_udp(kOut, "02"), make_udp(kOut, "03")}},
     {"unanswered UDP packets", "generic", kNone, {make_udp(kIn, "01"), make_udp(kIn, "02"), make_udp(kIn, "03")}},
@@ -112,6 +123,16 @@ const std::vector<Case> kCases{
      {make_udp(kIn, "05" + kMagic), make_udp(kOut, "06" + kMagic + "'serverid' 00 05d40000"), make_udp(kIn, "07" + kMagic + "05d40000")}},
     {"RakNet without the required cookie", "raknet-cookie", kNone,
      {make_udp(kIn, "05" + kMagic), make_udp(kOut, "06" + kMagic + "'serverid' 00 05d40000"), make_udp(kIn, "07" + kMagic + "05d40000")}},
+    {"NetherNet join", "nethernet", kStrong,
+     {make_udp(kIn, "0001 0000 2112a442 'client check'"), make_udp(kOut, "0001 0000 2112a442 'server check'"),
+      make_udp(kIn, "0101 0000 2112a442 'server check'")}},
+    {"NetherNet echo of the client's own id", "nethernet", kWeak,
+     {make_udp(kIn, "0001 0000 2112a442 'client check'"), make_udp(kOut, "0101 0000 2112a442 'client check'"),
+      make_udp(kIn, "0101 0000 2112a442 'client check'")}},
+    {"Rust with -swnet", "rust", kStrong,
+     {make_udp(kIn, "20", 512), make_udp(kOut, "21 0d 01020304 11 'thetoken'"), make_udp(kIn, "22 0d 01020304 11 'thetoken'")}},
+    {"CS2 join", "cs2", kStrong,
+     {make_udp(kIn, "20", 512), make_udp(kOut, "21 0d 01020304 11 'thetoken'"), make_udp(kIn, "22 0d 01020304 11 'thetoken'")}},
     {"Quake 3 verdict", "quake3", kStrong, {make_udp(kIn, "ffffffff 'connect x'"), make_udp(kOut, "ffffffff 'connectResponse'")}},
     {"Quake 3 verdict from the remote", "quake3", kNone,
      {make_udp(kIn, "ffffffff 'getchallenge'"), make_udp(kOut, "ffffffff 'challengeResponse'"), make_udp(kIn, "ffffffff 'connectResponse'")}},
@@ -212,6 +233,32 @@ TEST(Proof, AdoptsABulkDownloadWithDelayedAcknowledgements) {
         mirror_step(tracker, key, make_tcp(kIn, kTcpAck, 1, (segment - kSegmentsInFlight) * 1000));
     }
     EXPECT_EQ(tracker.get_level(key), kStrong) << parity << ", " << interval.count() << " ms per segment";
+  }
+}
+
+TEST(Proof, AnyExchangeSufficesForGamesWithoutAPublishedProtocol) {
+  for (const char* profile : {"ark", "cs2", "dayz", "minecraft", "nethernet", "rust"}) {
+    TestTracker tracker(make_spec(profile));
+    const SessionKey key{kRemote, kServer, kRemotePort, kServerPort};
+    tracker.mirror_exchange(key);
+    EXPECT_EQ(tracker.get_level(key), kWeak) << profile;
+  }
+}
+
+TEST(Proof, AnUnknownMinecraftHandshakeGetsItsSessionOnlyIfTheServerAcceptsIt) {
+  for (const bool is_accepted : {false, true}) {
+    TestTracker tracker(make_spec("minecraft"));
+    const SessionKey key{kRemote, kServer, kRemotePort, kServerPort, Transport::kTcp};
+    mirror_step(tracker, key, make_tcp(kOut, kSynAck, 500, 11));
+    mirror_step(tracker, key, make_tcp(kIn, kTcpAck, 11, 501, 64));
+    for (uint32_t segment = 0; segment < 6; ++segment, tracker.now += 300ms) {
+      const uint32_t sequence = 501 + 40 * (is_accepted ? segment : 0);  // A refusal is only retransmitted.
+      mirror_step(tracker, key, make_tcp(kOut, kTcpAck, sequence, 75, 40));
+      mirror_step(tracker, key, make_tcp(kIn, kTcpAck, 75, sequence + 40));
+    }
+    mirror_step(tracker, key, make_tcp(kOut, kTcpFin | kTcpAck, 541, 75));
+    mirror_step(tracker, key, make_tcp(kIn, kTcpAck, 75, 542));
+    EXPECT_EQ(tracker.get_level(key), is_accepted ? kStrong : kNone);
   }
 }
 

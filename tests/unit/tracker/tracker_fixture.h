@@ -18,13 +18,13 @@ inline const Address kRemoteIpv6 = parse_address("2001:db8:2::7");
 inline constexpr uint16_t kServerPort = 27015;
 inline constexpr uint16_t kRemotePort = 50000;
 
-/// Returns rules that open every port of kServer and kServerIpv6, with `profile` on UDP.
+/// Returns rules that open every port of kServer and kServerIpv6, with `profile`.
 inline rules::Spec make_spec(std::string_view profile = "generic", std::string_view mode = "enforce",
                              std::string_view extra_text = "") {
   std::string text = fmt::format("version = 1\n{}\n", extra_text);
   for (const char* prefix : {"203.0.113.0/24", "2001:db8:1::/48"}) {
-    text += fmt::format("[[protected]]\nprefix = '{}'\nmode = '{}'\nservices = ['tcp/*', 'udp/*:{}']\n", prefix, mode,
-                        profile);
+    text += fmt::format("[[protected]]\nprefix = '{}'\nmode = '{}'\nservices = ['tcp/*:{}', 'udp/*:{}']\n", prefix,
+                        mode, profile, profile);
   }
   return rules::parse_rules(text, "test.toml");
 }
