@@ -41,6 +41,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} cannot deliver attack notifications"
           runbook: docs/monitoring.md#seawallwebhookfailing
+      - alert: SeawallListOutdated
+        expr: max by (job, list) (seawall_list_update_failed) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The list {{ $labels.list }} cannot be updated"
+          runbook: docs/monitoring.md#seawalllistoutdated
       - alert: SeawallBypassed
         expr: seawall_bypassed == 1
         for: 1m

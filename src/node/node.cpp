@@ -175,14 +175,17 @@ void Node::start_parts() {
   admin_server_.start();
   monitor_server_.start();
   if (attack_monitor_) attack_monitor_->start();
+  if (state_.get_node().is_voter) feed_updater_.start();
 }
 
 void Node::stop_parts() {
   prefix_traffic_thread_ = {};
   is_stopping_ = true;
+  feed_updater_.request_stop();
   state_.get_workers().stop_workers();
   soft_state_.stop_thread();
   host_.stop();
+  feed_updater_.join();
   if (attack_monitor_) attack_monitor_->stop();
   monitor_server_.stop();
   admin_server_.stop();
@@ -292,6 +295,7 @@ std::vector<NamedValue> Node::list_local_counters() {
                       .help = "Routers that lack next_hop in the cluster file, and so depend on another router.",
                       .value = state_.get_cluster().list_undeclared_routers().size(),
                       .is_gauge = true});
+  std::ranges::move(feed_updater_.get_counters(), std::back_inserter(counters));
   std::ranges::move(plane_->get_counters(), std::back_inserter(counters));
   if (attack_monitor_) std::ranges::move(attack_monitor_->get_counters(), std::back_inserter(counters));
   return counters;

@@ -12,6 +12,7 @@
 #include "node/crash_marker.h"
 #include "node/drain_controller.h"
 #include "node/evidence/prefix_traffic.h"
+#include "node/feeds/feed_updater.h"
 #include "node/soft_state/soft_state_channel.h"
 #include "node/stop_request.h"
 
@@ -86,6 +87,7 @@ class Node final : public AdminApi {
   HttpServer monitor_server_;
   std::optional<CrashMarker> crash_marker_;
   std::optional<AttackMonitor> attack_monitor_;  ///< On voters.
+  FeedUpdater feed_updater_{*this};
   RecentCounters recent_counters_;
   PrefixTraffic prefix_traffic_{state_.get_node().role, plane_->list_address_samplers()};
   std::jthread prefix_traffic_thread_;

@@ -10,6 +10,7 @@ import time
 import urllib.request
 from pathlib import Path
 
+from feed_server import run_feed_server
 from floods import FLOODS, send_flood
 from local_cluster import wait_until
 from probe_network import ACK, CLIENT, SERVER, SYN, Network, build_tcp_packet
@@ -172,6 +173,13 @@ def flood_with_invalid_webhook(site: Site) -> None:
     (site.cluster.directory / "secrets/webhook.url").write_text("not a URL")
     send_flood(site.cluster, FLOODS["udp"], packets_per_second=5000, seconds=2)
     wait_until(lambda: site.cluster.get_nodes()["tracker-1"]["counters"]["webhook_failures"] >= 3)
+
+
+def break_feed(site: Site) -> None:
+    with run_feed_server() as feed:
+        feed.body = "198.18.0.1"
+        push_changed_rules(site, r"^\[timeouts\]", f'[lists.feed]\nurl = "{feed.url}"\nrefresh = "1s"\n[timeouts]')
+    wait_until(lambda: site.cluster.run_json("rules", "lists")["lists"][0].get("error"))
 
 
 def push_changed_rules(site: Site, pattern: str, replacement: str) -> None:

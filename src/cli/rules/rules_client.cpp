@@ -73,6 +73,14 @@ const AdminClient& RulesClient::select_node() {
   return *selected_;
 }
 
+const AdminClient& RulesClient::select_primary() {
+  const std::vector<nlohmann::json> statuses = query_all_nodes(clients_, "/v1/status");
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    if (!statuses[index].is_null() && statuses[index].value("is_primary", false)) selected_ = &clients_[index];
+  }
+  return select_node();
+}
+
 HttpQuery make_push_query(const rules::Spec& spec) {
   const rules::ReplacedItems& items = spec.replaced_items;
   if (!items.is_incomplete && items.unrecorded_version == 0) return {};

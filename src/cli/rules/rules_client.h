@@ -33,6 +33,8 @@ class RulesClient {
 
   /// Returns a node that is ready, preferably a tracker; or else the one with the highest rule version.
   const AdminClient& select_node();
+  /// Selects the primary, or any node if none answers as such.
+  const AdminClient& select_primary();
   /// Selects a node that has the content of `version`, or throws an Error.
   const AdminClient& select_holder(uint64_t version);
   /// Selects the first ready node from `index` on, and advances `index` past it. Returns false if there is none.

@@ -148,7 +148,7 @@ void add_rules_command(CLI::App& app) {
   group.require_subcommand(1);
   for (const auto add_command :
        {add_check_command, add_push_command, add_show_command, add_diff_command, add_history_command,
-        add_rollback_command, add_rule_server_commands, add_rule_override_commands}) {
+        add_rollback_command, add_rule_server_commands, add_rule_override_commands, add_rule_list_commands}) {
     add_command(group);
   }
 }

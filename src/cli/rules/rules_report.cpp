@@ -86,6 +86,22 @@ void print_blocks(const json& blocks) {
   fmt::print("{}", blocks.empty() ? "No timed block is active\n" : format_text_table(rows));
 }
 
+void print_lists(const json& lists) {
+  std::vector<TextRow> rows{{"LIST", "PREFIXES", "NEXT UPDATE"}};
+  std::string errors;
+  for (const json& list : lists) {
+    const std::string name = list.at("name");
+    const json delay = list.value("next_update_seconds", json());
+    const char* placeholder = list.at("is_feed") ? "needs a primary" : "by a push";
+    rows.push_back({name, list.at("prefix_count").dump(), delay.is_null() ? placeholder : "in " + delay.dump() + " s"});
+    if (const json error = list.value("error", json()); !error.is_null()) {
+      errors += fmt::format("\nThe last update of {0} failed; `seawall rules update-list {0}` repeats it:\n{1}\n", name,
+                            error.get<std::string>());
+    }
+  }
+  fmt::print("{}{}", lists.empty() ? "The rules have no list\n" : format_text_table(rows), errors);
+}
+
 void print_servers(const json& servers) {
   std::vector<TextRow> rows{{"ADDRESS", "NAME", "MODE", "LIMITS", "SERVICES"}};
   for (const json& server : servers) {

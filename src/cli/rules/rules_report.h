@@ -17,6 +17,7 @@ nlohmann::json summarize_spec(const rules::Spec& spec);
 void print_changes(const nlohmann::json& changes, size_t count_max = SIZE_MAX);
 void print_notes(const nlohmann::json& reply);
 void print_blocks(const nlohmann::json& blocks);
+void print_lists(const nlohmann::json& lists);
 void print_servers(const nlohmann::json& servers);
 /// `impact` is the reply of `POST /v1/rules/dry-run`.
 void print_impact(const nlohmann::json& impact);

@@ -42,6 +42,12 @@ class Transfer {
     set_option(CURLOPT_PREREQFUNCTION, &check_connection);
     set_option(CURLOPT_PREREQDATA, this);
     if (!call.may_use_proxy) set_option(CURLOPT_PROXY, "");
+    if (call.is_download) {
+      set_option(CURLOPT_ACCEPT_ENCODING, "");
+      set_option(CURLOPT_FOLLOWLOCATION, 1L);
+      set_option(CURLOPT_MAXREDIRS, 5L);
+      set_option(CURLOPT_REDIR_PROTOCOLS_STR, call.url.starts_with("https:") ? "https" : "http,https");
+    }
     if (call.total_timeout) set_option(CURLOPT_TIMEOUT_MS, call.total_timeout->count());
     set_option(CURLOPT_CAINFO, nullptr);
     set_option(CURLOPT_CAPATH, nullptr);

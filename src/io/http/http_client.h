@@ -31,6 +31,8 @@ struct HttpCall {
   std::stop_token stop_token;
   /// Whether the environment variables `http_proxy`, `https_proxy` and `no_proxy` apply.
   bool may_use_proxy = false;
+  /// Accepts a compressed reply, and follows up to 5 redirects, but none from HTTPS to HTTP.
+  bool is_download = false;
   /// In PEM. If set, only this certificate is trusted, whatever its name and the wall clock say. Otherwise the system's
   /// authorities are.
   std::optional<std::string_view> pinned_certificate;
@@ -47,7 +49,7 @@ struct HttpReply {
 };
 
 /// Blocks until the reply is complete. Otherwise throws a CertificateError or an Error, whose text omits the URL's path
-/// and credentials. Follows no redirect.
+/// and credentials.
 HttpReply send_http_call(const HttpCall& call);
 
 }  // namespace seawall

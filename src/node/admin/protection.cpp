@@ -263,6 +263,10 @@ class Assessment {
     if (const json age = node.value("disk_error_age_seconds", json()); age.is_number() && age < kFaultDisplaySeconds) {
       add_problem(Level::kWarning, "{} had a disk error {}", name, format_age(age));
     }
+    const json failed_updates = node.value(json::json_pointer("/counters/list_update_failed"), json::object());
+    for (const auto& [list, has_failed] : failed_updates.items()) {
+      if (has_failed == 1) add_problem(Level::kWarning, "the list {} is outdated; see `seawall rules lists`", list);
+    }
     const json port_problems = node.value(json::json_pointer("/counters/port_problem"), json::object());
     for (const auto& [problem, is_present] : port_problems.items()) {
       if (is_present == 1) add_problem(Level::kWarning, "the packet port of {} reports {}", name, problem);

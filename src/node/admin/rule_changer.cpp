@@ -24,6 +24,8 @@ constexpr std::chrono::milliseconds kRoundTripTimeout{200};
 constexpr std::chrono::seconds kHazardScanTimeout{25};
 /// An outdated check is repeated only if this much of kHazardScanTimeout remains.
 constexpr std::chrono::seconds kRecheckTimeMin{5};
+/// An ordinary update of a feed affects some sessions of a large site, and nobody is there to confirm it.
+constexpr double kFeedSessionShareMin = 0.01;
 
 /// A restarted node has its set on disk before it runs it. Only the primary can tell that the cluster has none.
 bool may_cluster_have_rules(const replication::Status& status) {
@@ -38,15 +40,16 @@ void refuse_hazards(const std::optional<rules::SessionCheck>& check) {
 
 /// Throws if the client has already disconnected. The replication thread may call the result, which does not block,
 /// while the handler waits for its request.
-std::function<bool()> make_disconnect_check(HttpResponse& response) {
-  if (response.has_client_disconnected(kRoundTripTimeout)) throw Error("the client has disconnected");
-  return [&response] { return response.has_client_disconnected({}); };
+std::function<bool()> make_disconnect_check(HttpResponse* response) {
+  if (response == nullptr) return [] { return false; };
+  if (response->has_client_disconnected(kRoundTripTimeout)) throw Error("the client has disconnected");
+  return [response] { return response->has_client_disconnected({}); };
 }
 
 }  // namespace
 
 ChangeResult RuleChanger::submit_request(ChangeRequest request, bool may_be_repeated, MemoryReservation& memory,
-                                         HttpResponse& response) {
+                                         HttpResponse* response) {
   const replication::Status status = get_status();
   if (status.running_rule_version == 0) return push_first_rules(request, status, response);
   const Instant deadline = read_clock() + kHazardScanTimeout;
@@ -71,7 +74,7 @@ ChangeResult RuleChanger::submit_request(ChangeRequest request, bool may_be_repe
   }
 }
 
-ChangeResult RuleChanger::send_to_primary(const ChangeRequest& request, HttpResponse& response) {
+ChangeResult RuleChanger::send_to_primary(const ChangeRequest& request, HttpResponse* response) {
   const auto edit = std::make_shared<const Bytes>(rules::encode_request(request));
   const auto is_cancelled = make_disconnect_check(response);
   try {
@@ -90,6 +93,7 @@ RuleChanger::Preview RuleChanger::preview_request(ChangeRequest request) {
   rules::RuleEditor editor = open_rule_editor(load_rule_version(api_));
   Preview preview{.active = editor.get_spec()};
   preview.needs_session_check = needs_session_check(request.operation, preview.active);
+  if (std::holds_alternative<rules::FeedUpdate>(request.operation)) preview.session_share_min = kFeedSessionShareMin;
   request.known_version = preview.active.version;
   request.is_confirmed = true;
   const auto* push = std::get_if<rules::Push>(&request.operation);
@@ -116,7 +120,7 @@ rules::Impact RuleChanger::analyze_impact(Preview& preview, const ScanStopCondit
         report_progress(fraction);
       });
   if (!preview.needs_session_check) return impact;
-  std::ranges::move(rules::find_session_hazards(preview.active, preview.proposed, impact),
+  std::ranges::move(rules::find_session_hazards(preview.active, preview.proposed, impact, preview.session_share_min),
                     std::back_inserter(preview.result.hazards));
   return impact;
 }
@@ -144,7 +148,7 @@ rules::SessionCheck RuleChanger::check_sessions(ChangeRequest request, Instant d
 }
 
 ChangeResult RuleChanger::push_first_rules(const ChangeRequest& request, const replication::Status& status,
-                                           HttpResponse& response) {
+                                           HttpResponse* response) {
   const auto* push = std::get_if<rules::Push>(&request.operation);
   if (push == nullptr || may_cluster_have_rules(status)) throw_missing_rules();
   if (request.expected_version.value_or(status.stored_rule_version) != status.stored_rule_version) {

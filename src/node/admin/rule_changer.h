@@ -20,15 +20,16 @@ class RuleChanger {
     rules::Spec proposed;
     rules::ChangeResult result;
     bool needs_session_check = false;
+    double session_share_min = 0;  ///< A change that affects a smaller share of the sessions is no hazard.
   };
 
   explicit RuleChanger(AdminApi& api) : api_(api) {}
 
   /// Returns once every ready filter runs the result. Throws HttpError unless the request succeeds. Abandons the
-  /// request when the client of `response` disconnects. `may_be_repeated` states that the client chose the id.
-  /// Holds no `memory` while it waits for the primary.
+  /// request when the client of `response` disconnects, unless that is null. `may_be_repeated` states that the client
+  /// chose the id. Holds no `memory` while it waits for the primary.
   rules::ChangeResult submit_request(rules::ChangeRequest request, bool may_be_repeated, MemoryReservation& memory,
-                                     HttpResponse& response);
+                                     HttpResponse* response);
 
   Preview preview_request(rules::ChangeRequest request);
   /// Scans the sessions, and adds their hazards to `preview`.
@@ -37,10 +38,10 @@ class RuleChanger {
 
  private:
   rules::SessionCheck check_sessions(rules::ChangeRequest request, Instant deadline);
-  rules::ChangeResult send_to_primary(const rules::ChangeRequest& request, HttpResponse& response);
+  rules::ChangeResult send_to_primary(const rules::ChangeRequest& request, HttpResponse* response);
   /// Activates a push without a merge, if the primary confirms that the cluster has no rule set.
   rules::ChangeResult push_first_rules(const rules::ChangeRequest& request, const replication::Status& status,
-                                       HttpResponse& response);
+                                       HttpResponse* response);
   replication::Status get_status();
 
   AdminApi& api_;

@@ -13,6 +13,7 @@
 #include "node/admin/endpoints.h"
 #include "node/admin/rule_changer.h"
 #include "node/admin/rule_history.h"
+#include "node/feeds/feed_fetcher.h"
 #include "node/replica/rule_batch_editor.h"
 #include "rules/formats/codec.h"
 #include "rules/formats/parser.h"
@@ -183,6 +184,10 @@ void handle_change(AdminApi& api, RuleChanger& changer, const ChangeRoute& route
                               .expected_version = find_integer_parameter(request, "expected_version"),
                               .is_confirmed = request.get_integer("confirm", 0) != 0,
                               .operation = route.read_operation(api, request, reply)};
+  if (auto* push = std::get_if<rules::Push>(&change.operation)) {
+    const auto active = api.get_context().get_rules();
+    fetch_new_feeds(active ? &active->get_spec() : nullptr, *push);
+  }
   if (is_dry_run) {
     wait_for_current_rules(api);
     return send_dry_run(changer, std::move(change), std::move(reply), request, response);
@@ -190,7 +195,7 @@ void handle_change(AdminApi& api, RuleChanger& changer, const ChangeRoute& route
 
   const bool is_server_edit = std::holds_alternative<rules::ServerEdit>(change.operation);
   const rules::ChangeResult result =
-      changer.submit_request(std::move(change), has_request_id(request), *request.memory, response);
+      changer.submit_request(std::move(change), has_request_id(request), *request.memory, &response);
   reply.update({{"version", result.version}, {"changed", result.status == rules::ChangeStatus::kApplied}});
   if (result.restored_version) reply["restored_version"] = *result.restored_version;
   if (is_server_edit) reply["server_count"] = result.server_count;

@@ -29,6 +29,9 @@ static void visit_fields(auto& codec, Is<Block> auto& block) {
 static void visit_fields(auto& codec, Is<Unblock> auto& unblock) { codec(unblock.source, unblock.server); }
 static void visit_fields(auto& codec, Is<SetMode> auto& setting) { codec(setting.server, setting.mode); }
 static void visit_fields(auto& /*codec*/, Is<RemoveExpiredRules> auto& /*operation*/) {}
+static void visit_fields(auto& codec, Is<FeedUpdate> auto& update) {
+  codec(update.name, update.source, update.prefixes);
+}
 static void visit_fields(auto& codec, Is<SessionCheck> auto& check) {
   codec(check.version, check.dependency_hash, check.hazards);
 }

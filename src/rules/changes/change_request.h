@@ -54,7 +54,14 @@ struct SetMode {
 
 struct RemoveExpiredRules {};
 
-using Operation = std::variant<Push, ServerEdit, Block, Unblock, SetMode, RemoveExpiredRules>;
+/// Replaces the prefixes of the feed `name` by those that were fetched from `source`.
+struct FeedUpdate {
+  std::string name;
+  FeedSource source;
+  std::vector<Prefix> prefixes;
+};
+
+using Operation = std::variant<Push, ServerEdit, Block, Unblock, SetMode, RemoveExpiredRules, FeedUpdate>;
 
 /// The result of a node's check of a request against its sessions.
 struct SessionCheck {

@@ -70,8 +70,15 @@ std::vector<Section> format_candidate_sections(const Spec& spec, const Spec& oth
   Spec reduced{spec.version, spec.timeouts,           spec.site, spec.limits, spec.profiles,
                {},           spec.protected_prefixes, {},        spec.rules,  spec.modes};
   for (const auto& [name, prefixes] : spec.lists) {
-    if (!other.lists.contains(name) || other.lists.at(name) != prefixes) reduced.lists[name] = prefixes;
+    // A feed's prefixes are no part of the policy.
+    const bool is_equal = other.lists.contains(name) && other.lists.at(name) == prefixes && !other.feeds.contains(name);
+    if (spec.feeds.contains(name)) {
+      reduced.lists[name] = {};
+    } else if (!is_equal) {
+      reduced.lists[name] = prefixes;
+    }
   }
+  reduced.feeds = spec.feeds;
   std::vector<Section> sections = format_sections(reduced);
   for (const Server& server : spec.servers) {
     const std::span<const Server> counterparts = find_servers(other, server.address);

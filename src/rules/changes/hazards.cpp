@@ -196,13 +196,15 @@ bool is_conclusive_sample(const Spec& old_spec, const Spec& new_spec, const Impa
   return largest_count >= kLargeCountMin || (largest_count == 0 && fraction >= kUnaffectedFractionMin);
 }
 
-std::vector<std::string> find_session_hazards(const Spec& old_spec, const Spec& new_spec, const Impact& impact) {
+std::vector<std::string> find_session_hazards(const Spec& old_spec, const Spec& new_spec, const Impact& impact,
+                                              double share_min) {
   std::vector<std::string> hazards;
   for (const Effect effect : kHazardousEffects) {
     const auto index = static_cast<size_t>(effect);
     const auto& [counts, examples] = select_counts(old_spec, new_spec, impact, effect);
     const std::optional<SessionKey>& example = examples[index];
     if (!example || !is_large_share(counts[index], impact.session_count)) continue;
+    if (static_cast<double>(counts[index]) < share_min * static_cast<double>(impact.session_count)) continue;
     hazards.push_back(fmt::format("affect {}{} of the {} established sessions, such as {}: they {}",
                                   impact.is_estimate ? "about " : "", counts[index], impact.session_count,
                                   to_string(*example), kEffectNames[index].description));

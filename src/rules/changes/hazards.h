@@ -28,7 +28,8 @@ bool can_have_session_hazards(const Spec& old_spec, const Spec& new_spec);
 /// Returns whether `sample`, a uniform `fraction` of the sessions, shows if the change has a hazard. It does with many
 /// affected sessions, or with none in a large fraction. A count between these needs the whole table.
 bool is_conclusive_sample(const Spec& old_spec, const Spec& new_spec, const Impact& sample, double fraction);
-std::vector<std::string> find_session_hazards(const Spec& old_spec, const Spec& new_spec, const Impact& impact);
+std::vector<std::string> find_session_hazards(const Spec& old_spec, const Spec& new_spec, const Impact& impact,
+                                              double share_min = 0);
 
 /// Returns the message of the refusal.
 std::string describe_hazards(std::span<const std::string> hazards);

@@ -7,6 +7,7 @@
 #include <charconv>
 
 #include "rules/changes/diff.h"
+#include "rules/changes/feed_changes.h"
 #include "rules/changes/hazards.h"
 #include "rules/changes/impact.h"
 #include "rules/changes/item_counter.h"
@@ -373,6 +374,7 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
     if (has_expired(rule, attempt.record.time)) attempt.result.notes.push_back("Rule already expired: " + rule.name);
   }
   std::erase_if(file.rules, [&](const Rule& rule) { return has_expired(rule, attempt.record.time); });
+  keep_feed_prefixes(spec_, file);
   const std::vector<Server> unlisted_servers = list_missing_servers(file.servers, spec_);
   const Spec file_items{
       .servers = push.is_rollback ? file.servers : std::vector<Server>(), .rules = file.rules, .modes = file.modes};
@@ -600,6 +602,26 @@ void RuleEditor::apply_operation(const RemoveExpiredRules& /*operation*/, Attemp
   if (names) attempt.record.summary = kExpirySummaryPrefix + *names;
 }
 
+void RuleEditor::apply_operation(const FeedUpdate& update, Attempt& attempt) {
+  if (!has_feed_source(spec_, update.name, update.source))
+    throw Refusal("a push has changed the source of the list {} during its update", quote_value(update.name));
+  if (update.prefixes.empty()) throw Error("the update of the list {} has no prefix", update.name);
+  const std::vector<Prefix>& old_prefixes = spec_.lists.at(update.name);
+  if (update.prefixes == old_prefixes) return;
+  Spec updated = spec_;
+  updated.lists.at(update.name) = update.prefixes;
+  validate_spec(updated);
+  validate_blocks(updated);
+  compile_other_rules(updated);  // Only for its errors.
+  attempt.result.hazards = find_feed_hazards(update.name, spec_.feeds.at(update.name), old_prefixes, update.prefixes);
+  append_texts(find_hazards(spec_, updated), attempt.result.hazards);
+  attempt.require_confirmation();
+  attempt.record.kind = ChangeKind::kOverride;
+  attempt.record.summary = fmt::format("updated the list {} from {} to {} prefixes", update.name, old_prefixes.size(),
+                                       update.prefixes.size());
+  spec_ = std::move(updated);
+}
+
 std::optional<std::string> RuleEditor::remove_rules(const std::function<bool(const Rule&)>& is_removed) {
   std::vector<std::string> names;
   for (const Rule& rule : spec_.rules) {
@@ -629,7 +651,7 @@ bool needs_session_check(const Operation& operation, const Spec& spec) {
            (edit->added_servers.size() + edit->removed_servers.size() > 1 && !replaces_one_server);
   }
   const auto* block = std::get_if<Block>(&operation);
-  return std::holds_alternative<Push>(operation) ||
+  return std::holds_alternative<Push>(operation) || std::holds_alternative<FeedUpdate>(operation) ||
          (block != nullptr && block->source != make_host_prefix(block->source.address));
 }
 

@@ -56,6 +56,7 @@ class RuleEditor {
   void apply_operation(const Unblock& unblock, Attempt& attempt);
   void apply_operation(const SetMode& setting, Attempt& attempt);
   void apply_operation(const RemoveExpiredRules& operation, Attempt& attempt);
+  void apply_operation(const FeedUpdate& update, Attempt& attempt);
 
   /// Adds `blocks`, or sets the new end of those that exist. Throws before it changes anything.
   void put_timed_blocks(std::span<const Rule> blocks);

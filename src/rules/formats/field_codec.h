@@ -57,6 +57,12 @@ void visit_fields(auto& codec, Is<Spec> auto& spec) {
         spec.rules);
 }
 void visit_fields(auto& codec, Is<ServerMode> auto& entry) { codec(entry.address, entry.mode); }
+void visit_fields(auto& codec, Is<FeedSource> auto& source) {
+  codec(source.urls, source.countries, source.asns, source.database);
+}
+void visit_fields(auto& codec, Is<Feed> auto& feed) {
+  codec(feed.source, feed.refresh_seconds, feed.max_change_percent);
+}
 void visit_fields(auto& codec, Is<PacketPattern> auto& pattern) {
   codec(pattern.prefix, pattern.min_length, pattern.max_length);
 }

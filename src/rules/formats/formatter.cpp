@@ -138,6 +138,17 @@ std::string format_rule(const Rule& rule) {
   return text + format_match(rule.match);
 }
 
+std::string format_feed(const Feed& feed) {
+  const FeedSource& source = feed.source;
+  const auto format_asn = [](uint32_t asn) { return fmt::format("AS{}", asn); };
+  return format_list_key("url", format_elements(source.urls, std::identity())) +
+         format_list_key("countries", format_elements(source.countries, std::identity())) +
+         format_list_key("asns", format_elements(source.asns, format_asn)) +
+         (source.database.empty() ? "" : format_string_key("database", source.database)) +
+         format_string_key("refresh", format_duration(std::chrono::seconds(feed.refresh_seconds))) +
+         fmt::format("max_change_percent = {}\n", feed.max_change_percent);
+}
+
 std::string format_modes(const std::vector<ServerMode>& modes) {
   std::string text = "[modes]\n";
   for (const ServerMode& entry : modes) {
@@ -208,8 +219,11 @@ std::vector<Section> format_sections(const Spec& spec) {
     sections.push_back(format_server_section(server, is_shared));
   }
   for (const auto& [name, prefixes] : spec.lists) {
-    sections.push_back(
-        {"list", name, format_named_header("lists", name) + format_list_key("prefixes", format_prefixes(prefixes))});
+    const auto feed = spec.feeds.find(name);
+    const bool is_feed = feed != spec.feeds.end();
+    sections.push_back({"list", name,
+                        format_named_header("lists", name) + (is_feed ? format_feed(feed->second) : "") +
+                            format_list_key(is_feed ? "fetched" : "prefixes", format_prefixes(prefixes))});
   }
   return sections;
 }

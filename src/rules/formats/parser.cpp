@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "config/toml_reader.h"
+#include "rules/formats/feed_format.h"
 #include "rules/formats/prefix_list.h"
 #include "rules/formats/syntax.h"
 #include "rules/model/validation.h"
@@ -86,7 +87,9 @@ void read_settings(const TomlTable& root, Spec& spec) {
 
 std::vector<Prefix> read_list(const TomlTable& table, const std::optional<std::filesystem::path>& directory) {
   std::vector<Prefix> prefixes;
-  for (const TomlValue& value : table.get_list("prefixes")) prefixes.push_back(value.parse_with(parse_prefix));
+  for (const char* key : {"prefixes", "fetched"}) {
+    for (const TomlValue& value : table.get_list(key)) prefixes.push_back(value.parse_with(parse_prefix));
+  }
   for (const TomlValue& value : table.get_list("files")) {
     if (!directory) value.fail("a node reads no list files; use `seawall rules push`, or list the prefixes inline");
     const std::filesystem::path path = *directory / value.as_string();
@@ -293,7 +296,9 @@ Spec read_spec(const TomlDocument& document, const std::optional<std::filesystem
   Spec spec;
   read_settings(root, spec);
   for (const TomlValue& entry : root.get_table("lists").get_entries()) {
-    spec.lists[read_entry_name(entry)] = read_list(entry.as_table(), list_directory);
+    const std::string name = read_entry_name(entry);
+    if (auto feed = read_feed(entry.as_table())) spec.feeds[name] = std::move(*feed);
+    spec.lists[name] = read_list(entry.as_table(), list_directory);
   }
   spec.protected_prefixes = read_protected_prefixes(root, ItemValidator(spec));
   const ItemValidator validator(spec);

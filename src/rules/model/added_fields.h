@@ -77,6 +77,7 @@ void visit_added_fields(auto& spec, auto visit) {
     std::apply(visit_rows, kAddedProfileFields);
   }
   for (auto& rule : spec.rules) visit(FieldPath{"rule", rule.name, "until"}, rule.expiry_time, std::nullopt);
+  visit(FieldPath{"feeds", "", "", 3}, spec.feeds, std::map<std::string, Feed>{});
   visit(FieldPath{"modes"}, spec.modes, std::vector<ServerMode>{});
 }
 

@@ -39,6 +39,13 @@ size_t count_all_services(const Spec& spec) {
   return count;
 }
 
+std::optional<Prefix> find_parent_prefix(Prefix prefix) {
+  if (prefix.length == 0) return std::nullopt;
+  const unsigned bit_index = make_host_prefix(prefix.address).length - prefix.length--;
+  (bit_index < 64 ? prefix.address.low : prefix.address.high) &= ~(uint64_t{1} << (bit_index % 64));
+  return prefix;
+}
+
 bool contains_prefix(const Prefix& outer, const Prefix& inner) {
   return outer.length <= inner.length && outer.contains(inner.address);
 }

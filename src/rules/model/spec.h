@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "rules/model/feed.h"
 #include "rules/model/limits.h"
 #include "rules/model/profile.h"
 #include "rules/model/rule.h"
@@ -139,6 +140,7 @@ struct Spec {
   std::vector<Rule> rules;
   std::vector<ServerMode> modes;
   ReplacedItems replaced_items;
+  std::map<std::string, Feed> feeds;  ///< Each has the name of one of `lists`.
 
   bool operator==(const Spec&) const = default;
 };
@@ -150,6 +152,8 @@ void normalize_spec(Spec& spec);
 inline Prefix make_host_prefix(const Address& address) {
   return {address, static_cast<uint8_t>(address.is_ipv4() ? 32 : 128)};
 }
+/// Returns the prefix that is one bit shorter.
+std::optional<Prefix> find_parent_prefix(Prefix prefix);
 bool contains_prefix(const Prefix& outer, const Prefix& inner);
 /// Returns the mode of the longest protected prefix that contains all of `prefix`.
 std::optional<Mode> find_prefix_mode(const Spec& spec, const Prefix& prefix);

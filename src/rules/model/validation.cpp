@@ -147,6 +147,10 @@ void validate_servers(const Spec& spec, const ItemValidator& validator) {
 
 void validate_rules(const Spec& spec, const ItemValidator& validator) {
   validate_rule_counts(spec.rules);
+  for (const auto& [name, feed] : spec.feeds) {
+    validator.validate_list_name(name);
+    validate_feed(feed);
+  }
   size_t prefix_count = 0;
   for (const auto& [name, prefixes] : spec.lists) {
     require_ascending(prefixes, "prefixes of a list");

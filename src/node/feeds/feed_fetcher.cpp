@@ -1,0 +1,69 @@
+#include "node/feeds/feed_fetcher.h"
+
+#include "io/http/http_client.h"
+#include "node/feeds/geo_database.h"
+#include "rules/changes/feed_changes.h"
+#include "rules/formats/codec.h"
+#include "rules/formats/prefix_list.h"
+
+namespace seawall {
+namespace {
+
+constexpr const char* kDefaultCountryDatabase = "/var/lib/GeoIP/GeoLite2-Country.mmdb";
+constexpr const char* kDefaultAsnDatabase = "/var/lib/GeoIP/GeoLite2-ASN.mmdb";
+
+std::vector<Prefix> download_prefixes(HttpCall call) {
+  std::string body;
+  call.idle_timeout = std::chrono::seconds(10);
+  call.may_use_proxy = call.is_download = true;
+  call.consume_body = [&](std::string_view part) {
+    if (body.size() + part.size() > kTextFileBytesMax) throw Error("the reply exceeds {} MiB", kTextFileBytesMax >> 20);
+    body += part;
+  };
+  if (const unsigned status = send_http_call(call).status; status != 200) throw Error("HTTP status {}", status);
+  if (trim_spaces(body).empty()) return {};
+  return rules::parse_prefix_list(normalize_text(body, "reply"), "reply");
+}
+
+}  // namespace
+
+std::vector<Prefix> fetch_feed(const std::string& name, const rules::FeedSource& source,
+                               std::chrono::milliseconds timeout, const std::stop_token& stop_token) {
+  std::vector<Prefix> prefixes;
+  const auto add_part = [&](const std::string& part_name, const auto& list_prefixes) {
+    try {
+      const std::vector<Prefix> part = list_prefixes();
+      if (part.empty()) throw Error("the result is empty");
+      prefixes.insert(prefixes.end(), part.begin(), part.end());
+    } catch (const Error& error) {
+      throw Error("cannot fetch {} of the list {}: {}", part_name, name, error.what());
+    }
+  };
+  for (size_t index = 0; index < source.urls.size(); ++index) {
+    add_part(source.urls.size() == 1 ? "the url" : fmt::format("url {}", index + 1), [&] {
+      return download_prefixes({.url = source.urls[index], .total_timeout = timeout, .stop_token = stop_token});
+    });
+  }
+  const auto get_path = [&](const char* fallback) { return source.database.empty() ? fallback : source.database; };
+  if (!source.countries.empty())
+    add_part("the countries",
+             [&] { return list_country_networks(get_path(kDefaultCountryDatabase), source.countries); });
+  if (!source.asns.empty())
+    add_part("the asns", [&] { return list_asn_networks(get_path(kDefaultAsnDatabase), source.asns); });
+  rules::sort_unique(prefixes);
+  return prefixes;
+}
+
+void fetch_new_feeds(const rules::Spec* active, rules::Push& push) {
+  if (rules::decode_header(push.encoded_spec).format < 3) return;  // It has no feed, and may be slow to decode.
+  rules::Spec spec = rules::decode(push.encoded_spec);
+  for (const auto& [name, feed] : spec.feeds) {
+    std::vector<Prefix>& prefixes = spec.lists.at(name);
+    if (active != nullptr && rules::has_feed_source(*active, name, feed.source)) continue;
+    if (prefixes.empty() || (active != nullptr && !push.is_rollback))
+      prefixes = fetch_feed(name, feed.source, kCommandFetchTimeout);
+  }
+  push.encoded_spec = rules::encode(spec);
+}
+
+}  // namespace seawall

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <chrono>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "rules/changes/change_request.h"
+
+namespace seawall {
+
+/// Below the timeouts of `seawall rules`, with room for the change itself.
+inline constexpr std::chrono::seconds kCommandFetchTimeout{20};
+
+/// Returns the sorted prefixes of the feed `name`. Throws an Error if a part fails or has no prefix. The text omits the
+/// path and the credentials of a URL.
+std::vector<Prefix> fetch_feed(const std::string& name, const rules::FeedSource& source,
+                               std::chrono::milliseconds timeout, const std::stop_token& stop_token = {});
+
+/// Fetches the feeds of `push` whose source `active` lacks. A rollback, and the first push of a cluster, whose `active`
+/// is null, may come when a source is down, so they keep the prefixes that they have.
+void fetch_new_feeds(const rules::Spec* active, rules::Push& push);
+
+}  // namespace seawall

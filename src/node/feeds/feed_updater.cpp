@@ -1,0 +1,156 @@
+#include "node/feeds/feed_updater.h"
+
+#include <nlohmann/json.hpp>
+
+#include "io/http/memory_budget.h"
+#include "io/thread/periodic_thread.h"
+#include "io/thread/thread_heap.h"
+#include "node/admin/rules_endpoints.h"
+#include "node/feeds/feed_fetcher.h"
+#include "rules/formats/syntax.h"
+
+namespace seawall {
+namespace {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+
+constexpr auto kCheckInterval = 250ms;
+constexpr auto kRefreshFetchTimeout = 120s;
+/// A new primary does not know the time of the last attempt. It waits this long, so that a series of failovers, as in
+/// an upgrade, does not exceed the rate that a publisher allows.
+constexpr auto kTakeoverDelay = 60s;
+constexpr auto kRetryDelay = 300s;
+
+Instant get_due_time(const rules::Feed& feed, std::chrono::seconds delay_max = std::chrono::seconds::max()) {
+  return read_clock() + std::min(std::chrono::seconds(feed.refresh_seconds), delay_max);
+}
+
+}  // namespace
+
+FeedUpdater::FeedUpdater(AdminApi& api) : api_(api) {
+  api.add_route("GET", "/v1/rules/lists", std::bind_front(&FeedUpdater::send_lists, this));
+  api.add_route("POST", "/v1/rules/lists/update", std::bind_front(&FeedUpdater::handle_update, this));
+}
+
+void FeedUpdater::start() {
+  thread_ = start_periodic_thread("feeds", kCheckInterval, std::bind_front(&FeedUpdater::refresh_due_feed, this));
+}
+
+std::vector<NamedValue> FeedUpdater::get_counters() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<NamedValue> counters;
+  counters.reserve(schedules_.size());
+  for (const auto& [name, schedule] : schedules_) {
+    counters.push_back({"list_update_failed", "Whether the primary's last attempt to update a list failed.",
+                        schedule.error.empty() ? 0U : 1U, "list", name, /*is_gauge=*/true});
+  }
+  return counters;
+}
+
+void FeedUpdater::refresh_due_feed(const std::stop_token& stop_token) {
+  const std::string name = stop_token.stop_requested() ? "" : update_schedules();
+  if (name.empty()) return;
+  MemoryBudget budget(SIZE_MAX, {});  // This thread makes one update at a time.
+  MemoryReservation memory(budget);
+  try {
+    update_feed(name, {.author = "seawall"}, memory, nullptr, stop_token);
+  } catch (const Error& error) {
+    if (!stop_token.stop_requested()) record_attempt(name, error.what());
+  }
+  release_thread_free_memory();
+}
+
+std::string FeedUpdater::update_schedules() {
+  const auto active = api_.get_context().get_rules();
+  if (!active) return "";
+  const rules::Spec& spec = active->get_spec();
+  bool is_primary = false;
+  if (!spec.feeds.empty()) {
+    api_.run_on_replica([&](replication::Replica& replica, Instant now) {
+      is_primary = replica.get_status(now).primary == api_.get_context().get_node().id;
+    });
+  }
+  const bool is_takeover = !std::exchange(was_primary_, is_primary);
+  const std::lock_guard lock(mutex_);
+  std::erase_if(schedules_, [&](const auto& entry) {
+    return !is_primary || !spec.feeds.contains(entry.first) || spec.feeds.at(entry.first) != entry.second.feed;
+  });
+  if (!is_primary) return "";
+  for (const auto& [name, feed] : spec.feeds) {
+    const Instant due_time = is_takeover ? get_due_time(feed, kTakeoverDelay) : get_due_time(feed);
+    schedules_.try_emplace(name, Schedule{feed, spec.lists.at(name).empty() ? Instant{} : due_time});
+  }
+  const auto next = std::ranges::min_element(schedules_, {}, [](const auto& entry) { return entry.second.due_time; });
+  return next != schedules_.end() && next->second.due_time <= read_clock() ? next->first : "";
+}
+
+rules::ChangeResult FeedUpdater::update_feed(const std::string& name, rules::ChangeRequest request,
+                                             MemoryReservation& memory, HttpResponse* response,
+                                             const std::stop_token& stop_token) {
+  const auto get_spec = [this] {
+    const auto active = api_.get_context().get_rules();
+    if (!active) throw_missing_rules();
+    return std::shared_ptr<const rules::Spec>(active, &active->get_spec());
+  };
+  const auto feeds = get_spec()->feeds;
+  if (!feeds.contains(name))
+    throw HttpError(kHttpNotFound, "no list with url, countries or asns is named " + quote_value(name));
+  rules::FeedUpdate update{name, feeds.at(name).source};
+  update.prefixes =
+      fetch_feed(name, update.source, response != nullptr ? kCommandFetchTimeout : kRefreshFetchTimeout, stop_token);
+  auto spec = get_spec();
+  rules::ChangeResult result{.version = spec->version};
+  if (!spec->lists.contains(name) || spec->lists.at(name) != update.prefixes) {
+    spec.reset();  // The next activation frees it.
+    request.id = rules::draw_request_id();
+    request.operation = std::move(update);
+    result = changer_.submit_request(std::move(request), /*may_be_repeated=*/false, memory, response);
+  }
+  record_attempt(name, "");
+  return result;
+}
+
+void FeedUpdater::record_attempt(const std::string& name, const std::string& error) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = schedules_.find(name);
+  if (entry == schedules_.end()) return;
+  Schedule& schedule = entry->second;
+  schedule.due_time = error.empty() ? get_due_time(schedule.feed) : get_due_time(schedule.feed, kRetryDelay);
+  if (std::exchange(schedule.error, error) != error && !error.empty())
+    spdlog::warn("the list {} keeps its prefixes; see `seawall rules lists`: {}", name, error);
+}
+
+void FeedUpdater::send_lists(const HttpRequest& request, HttpResponse& response) {
+  request.refuse_unknown_parameters({});
+  wait_for_current_rules(api_);
+  const auto active = api_.get_context().get_rules();
+  if (!active) throw_missing_rules();
+  const rules::Spec& spec = active->get_spec();
+  json lists = json::array();
+  for (const auto& [name, prefixes] : spec.lists) {
+    json& list = lists.emplace_back(
+        json{{"name", name}, {"prefix_count", prefixes.size()}, {"is_feed", spec.feeds.contains(name)}});
+    const std::lock_guard lock(mutex_);
+    if (const auto entry = schedules_.find(name); entry != schedules_.end()) {
+      const Duration delay = std::max(entry->second.due_time - read_clock(), Duration::zero());
+      list["next_update_seconds"] = std::chrono::ceil<std::chrono::seconds>(delay).count();
+      list["error"] = entry->second.error.empty() ? json() : json(entry->second.error);
+    }
+  }
+  response.send_json({{"version", spec.version}, {"lists", std::move(lists)}});
+}
+
+void FeedUpdater::handle_update(const HttpRequest& request, HttpResponse& response) {
+  request.refuse_unknown_parameters({"name", "author", "confirm", "request_id"});  // A repetition changes nothing.
+  wait_for_current_rules(api_);
+  request.memory->reserve_bytes(estimate_rule_set_bytes(api_) + kTextFileBytesMax);
+  const rules::ChangeResult result =
+      update_feed(request.get_parameter("name"),
+                  {.author = rules::parse_free_text(request.find_parameter("author").value_or("api")),
+                   .is_confirmed = request.get_integer("confirm", 0) != 0},
+                  *request.memory, &response, {});
+  response.send_json({{"version", result.version}, {"changed", result.status == rules::ChangeStatus::kApplied}});
+}
+
+}  // namespace seawall

@@ -1,0 +1,63 @@
+#include "rules/changes/feed_changes.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+namespace seawall::rules {
+namespace {
+
+/// One figure of a list's size.
+struct SizeMeasure {
+  std::string_view unit;
+  double negligible_change;  ///< Small lists vary by large factors.
+  double (*get_size)(const Prefix& prefix);
+};
+
+constexpr std::array kSizeMeasures{
+    SizeMeasure{"prefixes", 20, [](const Prefix& /*prefix*/) { return 1.0; }},
+    SizeMeasure{"IPv4 addresses", 65'536,
+                [](const Prefix& prefix) { return prefix.address.is_ipv4() ? std::ldexp(1, 32 - prefix.length) : 0; }},
+    SizeMeasure{"IPv6 /48 networks", 1 << 20,
+                [](const Prefix& prefix) { return prefix.address.is_ipv4() ? 0 : std::ldexp(1, 48 - prefix.length); }}};
+
+double sum_sizes(std::span<const Prefix> prefixes, const SizeMeasure& measure) {
+  double sum = 0;
+  for (const Prefix& prefix : prefixes) sum += measure.get_size(prefix);
+  return sum;
+}
+
+}  // namespace
+
+bool has_feed_source(const Spec& spec, const std::string& name, const FeedSource& source) {
+  const auto feed = spec.feeds.find(name);
+  return feed != spec.feeds.end() && feed->second.source == source;
+}
+
+void keep_feed_prefixes(const Spec& current, Spec& file) {
+  for (const auto& [name, feed] : file.feeds) {
+    if (has_feed_source(current, name, feed.source)) {
+      file.lists.at(name) = current.lists.at(name);
+    } else if (file.lists.at(name).empty()) {
+      throw Error("the list {} was not fetched, because another push has changed it meanwhile; repeat the push", name);
+    }
+  }
+}
+
+std::vector<std::string> find_feed_hazards(const std::string& name, const Feed& feed,
+                                           std::span<const Prefix> old_prefixes, std::span<const Prefix> new_prefixes) {
+  std::vector<std::string> hazards;
+  if (old_prefixes.empty()) return hazards;  // A cluster's initial file is not fetched by a push.
+  for (const SizeMeasure& measure : kSizeMeasures) {
+    const double old_size = sum_sizes(old_prefixes, measure);
+    const double new_size = sum_sizes(new_prefixes, measure);
+    const double change = std::abs(new_size - old_size);
+    if (change > measure.negligible_change && 100 * change > feed.max_change_percent * std::max(old_size, new_size)) {
+      hazards.push_back(fmt::format("change the list {} from {:.0f} to {:.0f} {}, more than max_change_percent = {}",
+                                    name, old_size, new_size, measure.unit, feed.max_change_percent));
+    }
+  }
+  return hazards;
+}
+
+}  // namespace seawall::rules

@@ -1,0 +1,23 @@
+/// How updates and pushes change the prefixes of feeds.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "rules/model/spec.h"
+
+namespace seawall::rules {
+
+/// Returns whether `spec` has a feed `name` with `source`.
+bool has_feed_source(const Spec& spec, const std::string& name, const FeedSource& source);
+
+/// Gives each feed of `file` the prefixes that it has in `current`, if its source is the same. Throws an Error if
+/// another feed has no prefix.
+void keep_feed_prefixes(const Spec& current, Spec& file);
+
+/// Returns the reasons for which the change of the feed `name` from `old_prefixes` needs confirmation. Both are sorted.
+std::vector<std::string> find_feed_hazards(const std::string& name, const Feed& feed,
+                                           std::span<const Prefix> old_prefixes, std::span<const Prefix> new_prefixes);
+
+}  // namespace seawall::rules

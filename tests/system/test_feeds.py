@@ -1,0 +1,100 @@
+"""Lists that the cluster fetches: from a URL, and by country from a database."""
+
+import json
+import os
+import signal
+
+import pytest
+from feed_server import run_feed_server
+from local_cluster import REPOSITORY, wait_until
+from probe_network import CLIENT, Network
+
+CLIENT_PORT = 40000
+BLOCK_RULE = '[[rule]]\nname = "listed"\naction = "block"\nsource = "@feed"\n'
+
+
+def format_hosts(count: int) -> str:
+    return "".join(f"198.18.{index // 256}.{index % 256}\r\n" for index in range(count))
+
+
+@pytest.fixture
+def feed():
+    with run_feed_server() as server:
+        server.body = format_hosts(100)
+        yield server
+
+
+def push_feed(cluster, keys: str, version: int = 2, extra_rules: str = "", expected_exit_code: int = 0) -> str:
+    policy = (cluster.directory / "rules.toml").read_text().replace("version = 1", f"version = {version}", 1)
+    path = cluster.directory / "pushed.toml"
+    path.write_text(f"{policy}\n[lists.feed]\n{keys}\n{BLOCK_RULE}{extra_rules}")
+    return cluster.run("rules", "push", path, expected_exit_code=expected_exit_code).stderr
+
+
+def get_feed_state(cluster) -> dict:
+    """Returns an empty state while no primary answers."""
+    result = cluster.run("rules", "lists", "--json", expected_exit_code=None)
+    return json.loads(result.stdout)["lists"][0] if result.returncode == 0 else {}
+
+
+def test_refreshes_reach_the_filters_also_after_a_failover(cluster, feed):
+    network = Network(cluster)
+    network.establish_session(CLIENT_PORT)
+    push_feed(cluster, f'url = "{feed.url}"\nrefresh = "1s"')
+    assert get_feed_state(cluster)["prefix_count"] == 100
+    nodes = cluster.get_nodes()
+    feed.body += CLIENT
+    wait_until(lambda: not network.is_forwarded(nodes["filter-1"], CLIENT_PORT))
+    os.kill(next(node["pid"] for node in nodes.values() if node["is_primary"]), signal.SIGKILL)
+    feed.body = format_hosts(99)
+    wait_until(lambda: get_feed_state(cluster).get("prefix_count") == 99)
+    wait_until(lambda: network.is_forwarded(nodes["filter-1"], CLIENT_PORT))
+
+
+def test_a_failed_empty_or_drastic_update_keeps_the_list_and_warns(cluster, feed):
+    push_feed(cluster, f'url = "{feed.url}"\nrefresh = "1s"')
+    for status, body, error in (
+        (429, "slow down", "HTTP status 429"),
+        (200, "# Nothing today\n", "empty"),
+        (200, "<html>", "not an IP address"),
+        (200, format_hosts(10), "from 100 to 10 prefixes"),
+    ):
+        feed.status, feed.body = status, body
+        wait_until(lambda error=error: error in (get_feed_state(cluster).get("error") or ""))
+    assert get_feed_state(cluster)["prefix_count"] == 100
+    assert "the list feed is outdated" in cluster.run("status", expected_exit_code=None).stdout
+    assert "seawall rules update-list feed" in cluster.run("rules", "lists").stdout
+    assert not any("secret-key" in log for log in cluster.read_logs().values())
+
+    cluster.run("rules", "update-list", "feed", expected_exit_code=1)
+    cluster.run("rules", "update-list", "feed", "--confirm")
+    wait_until(lambda: get_feed_state(cluster).items() >= {"prefix_count": 10, "error": None}.items())
+
+
+def test_rollback_undoes_the_last_push_after_100_updates(cluster, feed):
+    push_feed(cluster, f'url = "{feed.url}"')
+    push_feed(cluster, f'url = "{feed.url}"', 3, '[[rule]]\nname = "mistake"\naction = "deny"\nttl = 7\n')
+    for count in range(101, 201):
+        feed.body = format_hosts(count)
+        assert cluster.run_json("rules", "update-list", "feed")["changed"]
+    feed.status = 500
+    cluster.run("rules", "rollback")
+    assert "mistake" not in cluster.run("rules", "show").stdout
+    assert get_feed_state(cluster)["prefix_count"] == 200
+
+
+def test_a_push_is_refused_if_its_feed_cannot_be_fetched(cluster, feed):
+    feed.status = 404
+    assert "HTTP status 404" in push_feed(cluster, f'url = "{feed.url}"', expected_exit_code=1)
+    assert cluster.run_json("rules", "lists") == {"version": 1, "lists": []}
+
+
+def test_a_country_is_blocked(cluster):
+    network = Network(cluster)
+    network.establish_session(CLIENT_PORT)
+    node = cluster.get_nodes()["filter-1"]
+    database = f'database = "{REPOSITORY}/tests/fixtures/geo/nested-fields.mmdb"'
+    push_feed(cluster, f'countries = "FR"\n{database}')
+    wait_until(lambda: network.is_forwarded(node, CLIENT_PORT))
+    push_feed(cluster, f'countries = ["fr", "de"]\n{database}', 3)
+    wait_until(lambda: not network.is_forwarded(node, CLIENT_PORT))
