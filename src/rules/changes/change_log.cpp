@@ -256,7 +256,8 @@ void ChangeLog::ensure_removals_recorded(std::span<const uint64_t> identities) {
   });
 }
 
-void ChangeLog::record_renames(std::span<const Server> previous_servers, std::span<const Server> servers) {
+void ChangeLog::record_renames(std::span<const Server> previous_servers, std::span<const Server> servers,
+                               std::span<const ServerRename> transfers) {
   if (!renames.empty()) {
     absl::flat_hash_set<uint64_t> listed_identities;  // A former name that is listed again is no alias.
     for (const Server& server : servers) listed_identities.insert(hash_identity(server));
@@ -264,13 +265,16 @@ void ChangeLog::record_renames(std::span<const Server> previous_servers, std::sp
                   [&](const ServerRename& entry) { return listed_identities.contains(entry.former_identity); });
   }
   absl::flat_hash_map<uint64_t, uint64_t> new_identities;
+  const auto add_rename = [&](const ServerRename& rename) {
+    if (new_identities.try_emplace(rename.former_identity, rename.latest_identity).second) renames.push_back(rename);
+  };
+  std::ranges::for_each(transfers, add_rename);
   for (const Server& server : previous_servers) {
     const Server* successor =
         find_successor(server, std::ranges::equal_range(previous_servers, server.address, {}, &Server::address),
                        std::ranges::equal_range(servers, server.address, {}, &Server::address));
     if (successor == nullptr || successor->name == server.name) continue;
-    renames.push_back({hash_identity(server), hash_identity(*successor)});
-    new_identities[renames.back().former_identity] = renames.back().latest_identity;
+    add_rename({hash_identity(server), hash_identity(*successor)});
   }
   if (new_identities.empty()) return;
   if (renames.size() > kReplacedItemCountMax) renames.erase(renames.begin(), renames.end() - kReplacedItemCountMax);

@@ -77,7 +77,9 @@ struct ChangeLog {
   /// Records each of the unlisted `identities` as removed by an edit, unless it already counts as such.
   void ensure_removals_recorded(std::span<const uint64_t> identities);
   /// Records the renames of a change. Both lists are sorted, and have all servers at the addresses that it touches.
-  void record_renames(std::span<const Server> previous_servers, std::span<const Server> servers);
+  /// `transfers` link the identities of servers that a push gives another address.
+  void record_renames(std::span<const Server> previous_servers, std::span<const Server> servers,
+                      std::span<const ServerRename> transfers = {});
   /// Returns `hashes`, sorted, with all identities of each renamed server that has one among them.
   std::vector<uint64_t> expand_identities(std::vector<uint64_t> hashes) const;
   bool has_policy_record() const;

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "rules/changes/change_log.h"
 #include "rules/changes/item_counter.h"
 #include "rules/changes/overrides.h"
 
@@ -198,6 +199,19 @@ OverrideMoves plan_override_moves(const Spec& previous, const ServerEditPlan& pl
   plan_block_moves(affected_blocks, succession, moves);
   plan_mode_moves(affected_modes, succession, moves);
   return moves;
+}
+
+std::vector<ServerRename> list_transfers(const Spec& previous, const ServerEditPlan& plan) {
+  const Succession succession(previous, plan);
+  std::vector<ServerRename> transfers;
+  for (const auto& [address, servers] : plan.servers_by_address) {
+    for (const Server& server : find_servers(previous, address)) {
+      const Server* next = succession.find_next_state(server);
+      if (next != nullptr && next->address != address)
+        transfers.push_back({hash_identity(server), hash_identity(*next)});
+    }
+  }
+  return transfers;
 }
 
 }  // namespace seawall::rules

@@ -29,4 +29,7 @@ struct OverrideMoves {
 OverrideMoves plan_override_moves(const Spec& previous, const ServerEditPlan& plan, std::span<const Rule> rules,
                                   std::span<const ServerMode> modes);
 
+/// Returns the former and the new identity of each server that `plan` moves to another address.
+std::vector<ServerRename> list_transfers(const Spec& previous, const ServerEditPlan& plan);
+
 }  // namespace seawall::rules

@@ -52,8 +52,15 @@ std::vector<std::string> list_restricted_names(const auto& old_items, const auto
   return names;
 }
 
-/// Returns the prefixes in which the listed servers determine how a push of `merged` affects sessions.
-std::vector<Prefix> list_push_dependencies(const Spec& current, const Spec& merged) {
+/// A prefix in which the listed servers determine how a push affects sessions.
+struct Dependency {
+  Prefix prefix;
+  bool needs_only_addresses = false;  ///< The push changes only what applies to unlisted addresses.
+
+  auto operator<=>(const Dependency&) const = default;
+};
+
+std::vector<Dependency> list_push_dependencies(const Spec& current, const Spec& merged) {
   const auto limits_names = list_restricted_names(current.limits, merged.limits);
   const auto profile_names = list_restricted_names(current.profiles, merged.profiles);
   const auto is_restricted = [&](const Policy& policy) {
@@ -62,26 +69,28 @@ std::vector<Prefix> list_push_dependencies(const Spec& current, const Spec& merg
              return std::ranges::binary_search(profile_names, service.profile_name);
            });
   };
-  std::vector<Prefix> prefixes;
+  std::vector<Dependency> dependencies;
   for (const Server& server : current.servers) {
-    if (is_restricted(server.policy)) prefixes.push_back(make_host_prefix(server.address));
+    if (is_restricted(server.policy)) dependencies.push_back({make_host_prefix(server.address)});
   }
   const auto add_differences = [&](const Spec& spec, const Spec& other) {
     for (const ProtectedPrefix& entry : spec.protected_prefixes) {
       const auto match = std::ranges::lower_bound(other.protected_prefixes, entry.prefix, {}, &ProtectedPrefix::prefix);
-      if (match == other.protected_prefixes.end() || *match != entry || is_restricted(entry.policy))
-        prefixes.push_back(entry.prefix);
+      const bool keeps_mode =
+          match != other.protected_prefixes.end() && match->prefix == entry.prefix && match->mode == entry.mode;
+      if (!keeps_mode || match->policy != entry.policy || is_restricted(entry.policy))
+        dependencies.push_back({entry.prefix, /*needs_only_addresses=*/keeps_mode});
     }
     for (const ServerMode& mode : spec.modes) {
       const auto match = std::ranges::lower_bound(other.modes, mode.address, {}, &ServerMode::address);
-      if (match == other.modes.end() || *match != mode) prefixes.push_back(make_host_prefix(mode.address));
+      if (match == other.modes.end() || *match != mode) dependencies.push_back({make_host_prefix(mode.address)});
     }
     for (const Server& server : list_missing_servers(spec.servers, other))
-      prefixes.push_back(make_host_prefix(server.address));
+      dependencies.push_back({make_host_prefix(server.address)});
   };
   add_differences(current, merged);
   add_differences(merged, current);
-  return prefixes;
+  return dependencies;
 }
 
 /// Returns the hash of the servers of `current` that determine how a push of `merged` affects sessions.
@@ -89,7 +98,7 @@ uint64_t hash_push_dependencies(const Spec& current, const Spec& merged) {
   const auto is_changed_list = [&](const std::string& name) {
     return !merged.lists.contains(name) || merged.lists.at(name) != current.lists.at(name);
   };
-  std::vector<Prefix> prefixes = list_push_dependencies(current, merged);
+  std::vector<Dependency> dependencies = list_push_dependencies(current, merged);
   for (const Rule& rule : current.rules) {
     // An allow rule overrides the closed ports of the servers at its destination.
     if (rule.action != Action::kAllow) continue;
@@ -100,15 +109,15 @@ uint64_t hash_push_dependencies(const Spec& current, const Spec& merged) {
       continue;
     }
     if (destination.prefixes.empty() || !destination.list_names.empty()) return hash_servers(current.servers);
-    std::ranges::copy(destination.prefixes, std::back_inserter(prefixes));
+    for (const Prefix& prefix : destination.prefixes) dependencies.push_back({prefix});
   }
-  sort_unique(prefixes);
+  sort_unique(dependencies);
   uint64_t hash = 0;
-  for (const Prefix& prefix : prefixes) {
+  for (const auto& [prefix, needs_only_addresses] : dependencies) {
     const auto first = std::ranges::lower_bound(current.servers, prefix.address, {}, &Server::address);
     for (const Server& server : std::span(first, current.servers.end())) {
       if (prefix.contains(server.address)) {
-        hash += hash_item(server);
+        hash += hash_item(needs_only_addresses ? Server{server.address} : server);
       } else if (prefix.address.is_ipv4() || !server.address.is_ipv4()) {  // IPv4 sorts between IPv6 addresses.
         break;
       }
@@ -425,7 +434,7 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
   log_.remove_replaced_items(std::move(displaced_hashes));
   if (push.is_rollback && push.server_choice != ServerChoice::kKeep)
     log_.restore_replaced_items(file_version, restored_log);
-  log_.record_renames(spec_.servers, merged.servers);
+  log_.record_renames(spec_.servers, merged.servers, list_transfers(spec_, compare_servers(spec_, merged)));
   if (push.server_choice == ServerChoice::kKeep && may_lack_unrecorded_edits(log_, push)) {
     // No later push may take these for new entries, because they may be the states that unrecorded edits replaced.
     for (const Server& server : unlisted_servers) log_.add_replaced_item(hash_item(server), {});

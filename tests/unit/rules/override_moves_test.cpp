@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "rules/lookup/rule_set.h"
 #include "tests/unit/rules/rule_editor_fixture.h"
@@ -78,14 +77,26 @@ TEST_F(OverrideMovesTest, RollbackGivesNoneToTheNextServerAtTheAddress) {
   EXPECT_THAT(get_spec().modes, IsEmpty());
 }
 
-// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
 TEST_F(OverrideMovesTest, RollbackListsAServerOnceAfterAPushAndAnEditHaveMovedIt) {
   push_spec(make_file(2, {make_server(1, "udp/1", "a")}));
   const Push rollback = make_rollback();
   push_spec(make_file(10, {make_server(2, "udp/1", "a")}));
   put_server(make_server(3, "udp/1", "a"));
-  const size_t server_count = apply_operation(rollback).server_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(server_count, 1), "server_count");
+  EXPECT_EQ(apply_operation(rollback).server_count, 1);
+  EXPECT_THAT(get_spec().servers, ElementsAre(make_server(3, "udp/1", "a")));
+}
+
+TEST_F(OverrideMovesTest, RollbackRestoresNoServerThatAPushHasMovedAndAnEditHasRemoved) {
+  push_spec(make_file(2, {make_server(1, "udp/1", "a")}));
+  const Push rollback = make_rollback();
+  push_spec(make_file(10, {make_server(2, "udp/1", "a")}));
+  const Push second_rollback = make_rollback();
+  apply_operation(rollback);
+  EXPECT_THAT(get_spec().servers, ElementsAre(make_server(1, "udp/1", "a")));
+  apply_operation(second_rollback);
+  EXPECT_THAT(get_spec().servers, ElementsAre(make_server(2, "udp/1", "a")));
+  apply_operation(ServerEdit{.removed_servers = {"a"}});
+  EXPECT_EQ(apply_operation(rollback).server_count, 0);
 }
 
 TEST_F(OverrideMovesTest, ThoseOfASharedAddressEndWithItsLastServer) {

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "rules/changes/rule_editor.h"
@@ -52,10 +51,9 @@ TEST(SessionCheckTest, OnlyLimitsThatRestrictSessionsDependOnTheirServers) {
   EXPECT_EQ(push_limit(fmt::format("session_packets_per_second = {}", default_rate / 2)), kCheckOutdated);
 }
 
-// Expected to fail: a known issue of the README.
 TEST(SessionCheckTest, EditOfListedPortsOutdatesNoPushOfThePortsOfTheirPrefix) {
   const ChangeStatus push_status = push_after_edit(make_spec(10, "services = 'udp/5'"), make_import(3, "udp/2"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(push_status, kApplied), "push_status");
+  EXPECT_EQ(push_status, kApplied);
 }
 
 TEST(SessionCheckTest, ImportThatRemovesOneServerOutdatesAPushThatClosesItsPrefix) {
