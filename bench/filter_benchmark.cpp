@@ -15,7 +15,7 @@ using filter::Reason;
 using filter::Sampler;
 using filter::SamplerOptions;
 
-const uint32_t kBatchCount = std::min(10'000U, kSessionCount / 200);
+const uint32_t kBatchCount = std::min(2500U, kSessionCount / 800);
 constexpr size_t kBatchSize = filter::Filter::kBatchSizeMax;
 constexpr Duration kBatchInterval = kBatchSize * Duration(100);  // The simulated load is 10 million packets per second.
 
@@ -35,15 +35,12 @@ void classify_packets(benchmark::State& state, const Workload& workload, const S
   context.overload_level = is_overloaded ? filter::OverloadLevel::kModerate : filter::OverloadLevel::kNone;
   std::mt19937_64 random(std::random_device{}());
   const auto filter = std::make_unique<filter::Filter>(site.state);
-  const auto shedder = std::make_unique<filter::LoadShedder>(site.state, filter->get_verdict_counters());
+  filter->enable_shedding();
   Sampler sampler(sampling == nullptr ? SamplerOptions{} : *sampling, context.now);
   Bytes payload(40);
   std::array<std::array<uint8_t, 128>, kBatchSize> buffers{};
   std::array<ByteView, kBatchSize> datagrams;
   std::array<bool, kBatchSize> is_player{};
-  const auto get_buffer_index = [&](ByteView datagram) {
-    return (datagram.data() - buffers[0].data()) / sizeof(buffers[0]);
-  };
   Duration elapsed{};
   Duration sampling_elapsed{};
   attacks::TrafficSampler traffic_sampler;
@@ -68,27 +65,23 @@ void classify_packets(benchmark::State& state, const Workload& workload, const S
     if (context.now.time_since_epoch() % Sampler::kInterval < kBatchInterval) sampler.take_samples();
 
     const Instant start = read_clock();
-    const std::span<const ByteView> kept = shedder->select_datagrams(datagrams, context);
-    const std::span<const filter::Verdict> verdicts = filter->classify_batch(kept, context);
+    const std::span<const filter::Verdict> verdicts = filter->classify_batch(datagrams, context);
     const Instant accounting_start = read_clock();
-    if (kept.size() != kBatchSize) {
-      traffic_sampler.sample_batch(datagrams, shedder->get_verdicts(), context.rules, context.now);
-    }
-    traffic_sampler.sample_batch(kept, verdicts, context.rules, context.now);
+    traffic_sampler.sample_batch(datagrams, verdicts, context.rules, context.now);
     accounting_elapsed += read_clock() - accounting_start;
     if (sampling != nullptr) {
       const Instant sampling_start = read_clock();
-      sampler.sample_batch(*filter, kept, verdicts, context, random());
+      sampler.sample_batch(*filter, datagrams, verdicts, context, random());
       sampling_elapsed += read_clock() - sampling_start;
     }
     for (const size_t index : filter->get_challenged_indexes()) {
-      filter->rewrite_as_challenge(index, buffers[get_buffer_index(kept[index])]);
+      filter->rewrite_as_challenge(buffers[index]);
     }
     elapsed += read_clock() - start;
 
     std::array<bool, kBatchSize> is_established{};
-    for (size_t index = 0; index < kept.size(); ++index) {
-      is_established[get_buffer_index(kept[index])] = verdicts[index].reason == Reason::kEstablished;
+    for (size_t index = 0; index < kBatchSize; ++index) {
+      is_established[index] = verdicts[index].reason == Reason::kEstablished;
     }
     if (is_established != is_player) state.SkipWithError("wrong verdict");
   }

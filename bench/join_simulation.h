@@ -137,7 +137,7 @@ class JoinSimulation {
     const filter::Verdict verdict = classify_packet(request, time);
     if (verdict.reason != filter::Reason::kChallenged) return verdict.is_forwarded();
     Packet challenge{};
-    parse_datagram(filter_->rewrite_as_challenge(0, buffer_), challenge);
+    parse_datagram(filter_->rewrite_as_challenge(buffer_), challenge);
     PacketSpec answer = request;
     answer.tcp_flags = kTcpRst;
     answer.tcp_sequence = challenge.get_tcp_acknowledgement();

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <array>
-#include <bitset>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <utility>
 #include <vector>
@@ -10,22 +9,29 @@
 #include "filter/admission/flow_admission.h"
 #include "filter/counters.h"
 #include "filter/limits/session_cap.h"
+#include "filter/overload/load_shedder.h"
+#include "filter/packet_batch.h"
+#include "filter/screening.h"
 #include "filter/shared_state.h"
 #include "filter/verdict.h"
-#include "session/hashed_key.h"
 
 namespace seawall::filter {
 
 /// One worker's decisions about inbound packets.
 ///
-/// A batch goes through each stage as a whole (parse, session look-up, rules, admission), so that the cache misses of
-/// different packets overlap and branches are predictable. Only fragments take a lock or allocate memory.
+/// A batch goes through each stage as a whole, so that the cache misses of different packets overlap and branches are
+/// predictable. The early stages work on the PacketBatch and decide nearly all packets of players and of floods. Only
+/// the rest become a Packet, for the rules and for admission. Only fragments take a lock or allocate memory.
+/// See journal/pipeline.md.
 class Filter {
  public:
-  static constexpr size_t kBatchSizeMax = SessionTable::kHashedKeyCountMax;
+  static constexpr size_t kBatchSizeMax = filter::kBatchSizeMax;
 
   explicit Filter(SharedState& state)
       : state_(state), admission_(state, limiter_), session_cap_(state), cap_countdown_(state.flow_hash(0)) {}
+
+  /// Allocates the counters for shedding. Until then BatchContext::overload_level has no effect.
+  void enable_shedding() { shedder_ = std::make_unique<LoadShedder>(state_, batch_); }
 
   /// Classifies and counts up to kBatchSizeMax VXLAN datagrams. Returns the verdicts of get_datagrams(), which are
   /// valid until the next batch.
@@ -39,37 +45,39 @@ class Filter {
   void free_fragments() { released_frames_.clear(); }
 
   /// Returns the keyed hash of the flow of a datagram of the last batch, or 0 if it has no ports.
-  uint64_t get_flow_hash(size_t index) const { return result_packets_[index]->flow_hash; }
+  uint64_t get_flow_hash(size_t index) const { return result_keys_[index].hash; }
 
-  /// Returns a packet of the last batch. It is valid if its flow hash is not 0.
-  const Packet& get_packet(size_t index) const { return *result_packets_[index]; }
+  /// Parses a datagram of the last batch. The result is valid if its flow hash is not 0.
+  Packet get_packet(size_t index) const;
 
   /// Returns the source and the destination of that packet.
   std::pair<Address, Address> get_addresses(size_t index) const {
-    return {get_packet(index).source, get_packet(index).destination};
+    if (!has_fragments()) return batch_.get_addresses(index);
+    const Packet packet = get_packet(index);
+    return {packet.source, packet.destination};
   }
 
-  /// Returns the indexes of the last batch's datagrams that are to be challenged.
-  std::span<const uint16_t> get_challenged_indexes() const { return {challenged_indexes_.data(), challenged_count_}; }
+  /// Returns false if the last batch has no fragment.
+  bool has_fragments() const { return result_keys_ != batch_.keys.data(); }
+  bool is_fragment(size_t index) const { return result_headers_[index].fragment != Fragment::kNone; }
+
+  /// Return the indexes of the last batch's datagrams that are to be forwarded, in order, and challenged.
+  std::span<const uint32_t> get_forwarded_indexes() const { return {forwarded_indexes_.data(), forwarded_count_}; }
+  std::span<const uint16_t> get_challenged_indexes() const { return challenged_indexes_; }
 
   /// Returns the last batch's admissions and challenge answers, for the filters to which routers may move those flows.
   std::span<const Hint> get_new_flows() const { return admission_.get_new_flows(); }
 
-  /// Overwrites `datagram`, which has `index` in the last batch and is to be challenged, with the challenge. Returns
-  /// the part to send.
-  std::span<uint8_t> rewrite_as_challenge(size_t index, std::span<uint8_t> datagram);
+  /// Overwrites `datagram`, which is to be challenged, with the challenge. Returns the part to send.
+  std::span<uint8_t> rewrite_as_challenge(std::span<uint8_t> datagram);
 
   VerdictCounters& get_verdict_counters() { return verdict_counters_; }
   const VerdictCounters& get_verdict_counters() const { return verdict_counters_; }
   const RuleCounters& get_rule_counters() const { return rule_counters_; }
 
  private:
-  template <typename T>
-  using PerPacket = std::array<T, kBatchSizeMax>;
-
-  /// A packet and what the stages have found out about it.
+  /// A packet that the early stages have not decided, and what the later ones have found out about it.
   struct PacketState : Packet {
-    uint64_t flow_hash;
     const rules::CompiledPrefix* prefix;  ///< Of the destination; set for a miss that passes check_addresses.
     uint16_t index;                       ///< In the batch.
   };
@@ -78,14 +86,14 @@ class Filter {
   struct RebuiltBatch {
     std::vector<ByteView> datagrams;
     std::vector<Verdict> verdicts;
-    std::vector<PacketState> packets;
-    std::vector<const PacketState*> packet_pointers;
+    std::vector<HashedKey> keys;        ///< Only with their hashes.
+    std::vector<PacketHeader> headers;  ///< Only with their lengths and Fragment values.
 
     void clear() {
       datagrams.clear();
       verdicts.clear();
-      packets.clear();
-      packet_pointers.clear();
+      keys.clear();
+      headers.clear();
     }
   };
 
@@ -93,39 +101,41 @@ class Filter {
   static PacketState& get_state(const Packet& packet) {
     return const_cast<PacketState&>(static_cast<const PacketState&>(packet));
   }
-  ProofLevel get_proof(const PacketState& hit) const { return lookup_results_[&hit - packets_.data()].proof; }
-  void set_verdict(const Packet& packet, Verdict verdict) { verdicts_[get_state(packet).index] = verdict; }
+  void set_verdict(const Packet& packet, Verdict verdict) { batch_.verdicts[get_state(packet).index] = verdict; }
 
   void begin_batch(const BatchContext& context);
 
   // The stages, in order. Each passes on the packets that it has not decided.
-  void parse_datagrams(std::span<const ByteView> datagrams, const BatchContext& context);
-  template <bool IsIpv4, uint8_t Protocol>
-  void parse_group(std::span<const uint16_t> indexes, const ByteView* datagrams, const BatchContext& context);
-  /// Returns whether the datagram has ports. If not, `packet` moves to the back of packets_, and has a verdict, is in
-  /// misses_ or is a later fragment.
-  bool parse_unusual_datagram(ByteView datagram, PacketState& packet, const BatchContext& context);
-  void look_up_sessions(const BatchContext& context);
-  void apply_block_rules(const rules::RuleSet& rules, PerPacket<const Packet*>& packets, size_t& count);
+
+  void block_sessions(const rules::RuleSet& rules);
   void cap_sessions(const rules::RuleSet& rules);
-  void check_addresses(const rules::RuleSet& rules);
-  void apply_rules(const rules::RuleSet& rules, uint32_t filters_in_use, FlowCache::Time now);
-  /// Continues with those of `packets` that a rule denies by their source, if they answer a server's own request.
-  void exempt_expected_replies(std::span<const Packet* const> packets, const rules::RuleSet& rules,
-                               uint32_t filters_in_use, FlowCache::Time now);
-  void refuse_first_attempts(const RefusalCache& cache, Instant now);
+  /// Applies check_addresses and all rules to `indexes`, and appends the undecided ones to `admissible`.
+  void match_rules(const IndexList& indexes, const BatchContext& context, AdmissibleMisses& admissible);
+  /// Replaces the batch's misses by those of `admissible` that the RefusalCache does not decide.
+  void refuse_first_attempts(const AdmissibleMisses& admissible, const BatchContext& context);
   void admit_packets(const rules::RuleSet& rules);
-  void count_verdicts(std::span<const Verdict> verdicts);
+  /// Counts the verdicts, and selects the datagrams to forward.
+  void finish_batch(std::span<const Verdict> verdicts);
+
+  // The parts of match_rules. They work on undecided_.
+
+  /// Gives invalid datagrams their verdict, and omits later fragments.
+  void parse_datagrams(const IndexList& indexes, const rules::RuleSet& rules);
+  void check_addresses(const rules::RuleSet& rules);
+  void apply_block_rules(const rules::RuleSet& rules);
+  void apply_rules(const BatchContext& context);
+  /// Continues with those of `packets` that a rule denies by their source, if they answer a server's own request.
+  void exempt_expected_replies(std::span<const Packet* const> packets, const BatchContext& context);
 
   // Fragments. The stages above classify a first one like any packet, and never see a later one.
 
   /// Passes the batch's fragments through the FragmentBuffer, and returns the verdicts of the rebuilt batch.
-  std::span<const Verdict> hold_fragments(std::span<const ByteView> datagrams, const BatchContext& context);
+  std::span<const Verdict> hold_fragments(const BatchContext& context);
   /// Applies what needs no first fragment.
   Verdict classify_later_fragment(const Packet& packet, const rules::RuleSet& rules);
   /// Returns whether the FragmentBuffer has taken the fragment, whose verdict is to forward it.
-  bool try_hold_fragment(ByteView datagram, const PacketState& packet, const BatchContext& context);
-  void append_packet(ByteView datagram, const PacketState& packet, Verdict verdict);
+  bool try_hold_fragment(size_t index, const Packet& packet, const BatchContext& context);
+  void append_packet(ByteView datagram, uint64_t flow_hash, const PacketHeader& header, Verdict verdict);
   void append_groups(std::span<FragmentGroup> groups, const BatchContext& context);
   /// Returns the verdict of the group's later fragments.
   Verdict decide_group(const FragmentGroup& group, const BatchContext& context);
@@ -133,7 +143,7 @@ class Filter {
   std::span<const Verdict> finish_rebuilt_batch();
 
   /// Counts the rule's match. Returns whether it decides, and then sets `verdict`.
-  bool apply_rule(const rules::RuleSet& rules, uint32_t rule_index, uint32_t filters_in_use, Verdict& verdict);
+  bool apply_rule(const Packet& packet, uint32_t rule_index, const BatchContext& context, Verdict& verdict);
 
   SharedState& state_;
   Limiter limiter_;
@@ -141,30 +151,21 @@ class Filter {
   SessionCap session_cap_;
   SampleCountdown cap_countdown_;
 
-  // By index in the batch.
-  PerPacket<const PacketState*> packets_by_index_{};
-  PerPacket<Verdict> verdicts_{};
-  std::bitset<kBatchSizeMax> are_fragments_;
+  std::unique_ptr<LoadShedder> shedder_;
+  PacketBatch batch_;
 
-  /// The keyed_count_ packets with ports are at the front, by group, and the unkeyed_count_ others at the back.
   PerPacket<PacketState> packets_{};
-  PerPacket<HashedKey> keys_{};             ///< Parallel to packets_.
-  PerPacket<SessionHit> lookup_results_{};  ///< Parallel to packets_.
-  size_t keyed_count_ = 0;
-  size_t unkeyed_count_ = 0;
-
-  // Lists of packets.
-  PerPacket<const Packet*> hits_{};
-  PerPacket<const Packet*> misses_{};
-  size_t hit_count_ = 0;
-  size_t miss_count_ = 0;
+  PerPacket<const Packet*> undecided_{};
+  size_t undecided_count_ = 0;
   PerPacket<Candidate> candidates_{};
-  PerPacket<uint16_t> challenged_indexes_{};
-  size_t challenged_count_ = 0;
+  IndexList challenged_indexes_;
+  std::vector<uint32_t> forwarded_indexes_;  ///< It only grows.
+  size_t forwarded_count_ = 0;
 
-  // Those of the received batch, or of rebuilt_batch_.
+  // Those of batch_, or of rebuilt_batch_.
   std::span<const ByteView> result_datagrams_;
-  const PacketState* const* result_packets_ = nullptr;
+  const HashedKey* result_keys_ = batch_.keys.data();
+  const PacketHeader* result_headers_ = nullptr;
   RebuiltBatch rebuilt_batch_;
   std::vector<FragmentGroup> fragment_groups_;
   std::vector<Bytes> released_frames_;

@@ -11,21 +11,20 @@ constexpr uint8_t kFragmentTtlMin = 4;
 
 }  // namespace
 
-std::span<const Verdict> Filter::hold_fragments(std::span<const ByteView> datagrams, const BatchContext& context) {
+std::span<const Verdict> Filter::hold_fragments(const BatchContext& context) {
   rebuilt_batch_.clear();
-  challenged_count_ = 0;
-  for (size_t index = 0; index < datagrams.size(); ++index) {
-    const PacketState& packet = *packets_by_index_[index];
-    Verdict& verdict = verdicts_[index];
-    if (are_fragments_[index]) {
+  challenged_indexes_.clear();
+  for (size_t index = 0; index < batch_.datagrams.size(); ++index) {
+    Verdict& verdict = batch_.verdicts[index];
+    if (batch_.headers[index].fragment != Fragment::kNone && verdict.is_forwarded()) {
+      Packet packet{};
+      parse_datagram(batch_.datagrams[index], packet);
       if (context.rules != nullptr && !context.local_bypass && packet.fragment == Fragment::kLater) {
         verdict = classify_later_fragment(packet, *context.rules);
       }
-      if (context.holds_fragments && verdict.is_forwarded() && try_hold_fragment(datagrams[index], packet, context)) {
-        continue;
-      }
+      if (context.holds_fragments && verdict.is_forwarded() && try_hold_fragment(index, packet, context)) continue;
     }
-    append_packet(datagrams[index], packet, verdict);
+    append_packet(batch_.datagrams[index], batch_.keys[index].hash, batch_.headers[index], verdict);
   }
   return finish_rebuilt_batch();
 }
@@ -48,36 +47,41 @@ Verdict Filter::classify_later_fragment(const Packet& packet, const rules::RuleS
   return apply_mode({Reason::kFragment}, prefix);
 }
 
-bool Filter::try_hold_fragment(ByteView datagram, const PacketState& packet, const BatchContext& context) {
+bool Filter::try_hold_fragment(size_t index, const Packet& packet, const BatchContext& context) {
+  Verdict& verdict = batch_.verdicts[index];
   // In another mode the fragment passes at once. The buffer still records it, because the mode may change.
   const rules::CompiledPrefix* prefix = context.local_bypass ? nullptr : context.rules->find_prefix(packet.destination);
   const bool is_held = !context.local_bypass && (prefix == nullptr || prefix->mode == rules::Mode::kEnforce);
   if (is_held && packet.ttl < kFragmentTtlMin) {
-    set_verdict(packet, {Reason::kUnrelatedFragment});
+    verdict = {Reason::kUnrelatedFragment};
     return false;
   }
   std::optional<FirstFragment> first;
   if (packet.fragment == Fragment::kFirst) {
-    first = {verdicts_[packet.index], is_held ? context.rules->get_version() : 0,
-             packet.flow_hash,        packet.has_ports() ? get_proof(packet) : ProofLevel::kNone,
-             packet.destination_port, packet.protocol};
+    first = {verdict,
+             is_held ? context.rules->get_version() : 0,
+             batch_.keys[index].hash,
+             batch_.lookup_results[index].proof,
+             packet.destination_port,
+             packet.protocol};
   }
   fragment_groups_.clear();
   const bool is_accepted =
-      state_.fragment_buffer.add_fragment(read_fragment_header(packet), is_held ? datagram : ByteView(), first,
-                                          context.next_hop, context.now, fragment_groups_);
+      state_.fragment_buffer.add_fragment(read_fragment_header(packet), is_held ? batch_.datagrams[index] : ByteView(),
+                                          first, context.next_hop, context.now, fragment_groups_);
   append_groups(fragment_groups_, context);
-  if (is_held && !is_accepted) set_verdict(packet, {Reason::kUnrelatedFragment});
+  if (is_held && !is_accepted) verdict = {Reason::kUnrelatedFragment};
   return is_held && is_accepted;
 }
 
-void Filter::append_packet(ByteView datagram, const PacketState& packet, Verdict verdict) {
-  if (verdict.get_disposition() == Disposition::kChallenge && rebuilt_batch_.packets.size() <= UINT16_MAX) {
-    challenged_indexes_[challenged_count_++] = static_cast<uint16_t>(rebuilt_batch_.packets.size());
+void Filter::append_packet(ByteView datagram, uint64_t flow_hash, const PacketHeader& header, Verdict verdict) {
+  if (verdict.get_disposition() == Disposition::kChallenge && rebuilt_batch_.datagrams.size() <= UINT16_MAX) {
+    challenged_indexes_.append(rebuilt_batch_.datagrams.size());
   }
   rebuilt_batch_.datagrams.push_back(datagram);
   rebuilt_batch_.verdicts.push_back(verdict);
-  rebuilt_batch_.packets.push_back(packet);
+  rebuilt_batch_.keys.push_back({.hash = flow_hash});
+  rebuilt_batch_.headers.push_back(header);
 }
 
 void Filter::append_groups(std::span<FragmentGroup> groups, const BatchContext& context) {
@@ -88,11 +92,12 @@ void Filter::append_groups(std::span<FragmentGroup> groups, const BatchContext& 
     const Verdict verdict = decide_group(group, context);
     if (verdict.is_forwarded()) state_.fragment_buffer.queue_notices(group.releases);
     for (Bytes& frame : group.frames) {
-      PacketState packet{};
+      Packet packet{};
       parse_datagram(frame, packet);
       const bool is_first = packet.fragment == Fragment::kFirst;
-      packet.flow_hash = is_first ? group.first->flow_hash : 0;
-      append_packet(frame, packet, is_first && verdict.reason == Reason::kFragment ? group.first->verdict : verdict);
+      append_packet(frame, is_first ? group.first->flow_hash : 0,
+                    {.ip_length = static_cast<uint16_t>(packet.ip_length), .fragment = packet.fragment},
+                    is_first && verdict.reason == Reason::kFragment ? group.first->verdict : verdict);
       released_frames_.push_back(std::move(frame));
     }
   }
@@ -139,10 +144,10 @@ Verdict Filter::charge_group(const FragmentGroup& group, const BatchContext& con
 }
 
 std::span<const Verdict> Filter::finish_rebuilt_batch() {
-  for (const PacketState& packet : rebuilt_batch_.packets) rebuilt_batch_.packet_pointers.push_back(&packet);
   result_datagrams_ = rebuilt_batch_.datagrams;
-  result_packets_ = rebuilt_batch_.packet_pointers.data();
-  count_verdicts(rebuilt_batch_.verdicts);
+  result_keys_ = rebuilt_batch_.keys.data();
+  result_headers_ = rebuilt_batch_.headers.data();
+  finish_batch(rebuilt_batch_.verdicts);
   return rebuilt_batch_.verdicts;
 }
 

@@ -5,7 +5,6 @@
 
 #include "base/keyed_hash.h"
 #include "base/time.h"
-#include "packet/packet.h"
 #include "session/address_index.h"
 
 namespace seawall::filter {
@@ -18,24 +17,23 @@ class OutputHasher {
  public:
   explicit OutputHasher(const AddressIndex& address_index) : address_index_(address_index) {}
 
-  /// Call it for every forwarded packet of a batch, before hash_packet for any of them.
-  void record_packet(const Packet& packet, Instant now) {
-    if (packet.fragment == Fragment::kNone) [[likely]] {
-      return;
-    }
-    const uint64_t pair_hash = address_index_.hash_pair(packet.source, packet.destination);
+  /// Call it for every forwarded fragment of a batch, before hash_packet for any of its packets.
+  void record_fragment(const std::pair<Address, Address>& addresses, Instant now) {
+    const uint64_t pair_hash = address_index_.hash_pair(addresses.first, addresses.second);
     last_expiry_ = now + kEntryLifetime;
     entries_[reduce_to_range(pair_hash, entries_.size())] = {pair_hash, last_expiry_};
   }
 
-  uint64_t hash_packet(const Packet& packet, uint64_t flow_hash, Instant now) const {
-    if (now >= last_expiry_) return flow_hash;
-    const uint64_t pair_hash = address_index_.hash_pair(packet.source, packet.destination);
+  /// Returns false while every packet's hash is that of its flow.
+  bool is_needed(Instant now) const { return now < last_expiry_; }
+
+  /// `addresses` are the packet's source and destination.
+  uint64_t hash_packet(const std::pair<Address, Address>& addresses, bool is_fragment, uint64_t flow_hash,
+                       Instant now) const {
+    const uint64_t pair_hash = address_index_.hash_pair(addresses.first, addresses.second);
     const Entry& entry = entries_[reduce_to_range(pair_hash, entries_.size())];
     // Another pair may have evicted the entry, so the order among fragments does not depend on it.
-    const bool has_fragments =
-        packet.fragment != Fragment::kNone || (entry.pair_hash == pair_hash && now < entry.expiry);
-    return has_fragments ? pair_hash : flow_hash;
+    return is_fragment || (entry.pair_hash == pair_hash && now < entry.expiry) ? pair_hash : flow_hash;
   }
 
  private:

@@ -20,6 +20,13 @@ enum class ParseResult : uint8_t {
 /// Whether the buffer may end before the IP packet does. A mirror copy may; a packet to forward may not.
 enum class Truncation : uint8_t { kRefuse, kAllow };
 
+template <typename Word>
+[[gnu::always_inline]] inline Word load_unaligned(const uint8_t* bytes) {
+  Word word = 0;
+  std::memcpy(&word, bytes, sizeof(word));
+  return word;
+}
+
 namespace packet_detail {
 
 /// Sets the payload from `header_size` and `declared_size`, which both count from the transport header.
@@ -173,65 +180,74 @@ inline constexpr size_t kPlainIpOffset = kVxlanHeaderSize + kEthernetHeaderSize;
 
 /// Parses the common VXLAN datagram of one family in fewer instructions: TCP or UDP with whole headers, and no VLAN
 /// tag, IP option, extension header or fragment. Returns false for any other, which may yet be valid.
-template <bool IsIpv4>
-[[gnu::always_inline]] inline bool parse_plain_datagram(ByteView bytes, Packet& packet, Truncation truncation) {
+///
+/// It calls `visit(packet)`, compiled for each protocol. The compiler omits the members that `visit` does not read.
+template <bool IsIpv4, typename Visit>
+[[gnu::always_inline]] inline bool visit_plain_datagram(ByteView bytes, Truncation truncation, Visit visit) {
   constexpr size_t kIpHeaderSize = IsIpv4 ? kIpv4HeaderSize : kIpv6HeaderSize;
   constexpr size_t kTransportOffset = kPlainIpOffset + kIpHeaderSize;
   if (bytes.size() < kTransportOffset + kUdpHeaderSize || (bytes[0] & kVxlanValidFlag) == 0) return false;
   const uint8_t* ip_header = &bytes[kPlainIpOffset];
   const uint8_t* header = ip_header + kIpHeaderSize;
-  const uint32_t type_and_version = load_big_endian_32(ip_header - 2);
-  if constexpr (IsIpv4) {
-    if (type_and_version >> 8 != (uint32_t{kEtherTypeIpv4} << 8 | 0x45)) return false;
-    if ((load_big_endian_16(ip_header + 6) & 0x3fffU) != 0) return false;
-  } else if (type_and_version >> 12 != (uint32_t{kEtherTypeIpv6} << 4 | 6)) {
-    return false;
-  }
-  const Address source =
-      IsIpv4 ? Address::from_ipv4(load_big_endian_32(ip_header + 12)) : Address::load_ipv6(ip_header + 8);
+  // The constants are swapped instead of the packet's words.
+  constexpr uint32_t kTypeMask = __builtin_bswap32(IsIpv4 ? 0xffff'ff00 : 0xffff'f000);
+  constexpr uint32_t kType =
+      __builtin_bswap32(IsIpv4 ? uint32_t{kEtherTypeIpv4} << 16 | 0x4500 : uint32_t{kEtherTypeIpv6} << 16 | 0x6000);
+  if ((load_unaligned<uint32_t>(ip_header - 2) & kTypeMask) != kType) return false;
+  if (IsIpv4 && (load_unaligned<uint16_t>(ip_header + 6) & __builtin_bswap16(0x3fff)) != 0) return false;
+  const uint64_t addresses = __builtin_bswap64(load_unaligned<uint64_t>(ip_header + 12));
+  const Address source = IsIpv4 ? Address::from_ipv4(addresses >> 32) : Address::load_ipv6(ip_header + 8);
   const Address destination =
-      IsIpv4 ? Address::from_ipv4(load_big_endian_32(ip_header + 16)) : Address::load_ipv6(ip_header + 24);
+      IsIpv4 ? Address::from_ipv4(static_cast<uint32_t>(addresses)) : Address::load_ipv6(ip_header + 24);
   // An IPv6 address whose first half is zero may be IPv4-mapped.
   if (!IsIpv4 && (source.high == 0 || destination.high == 0)) return false;
 
-  // These three sizes count from the transport header.
+  // These sizes count from the transport header.
   const ptrdiff_t declared_size =
       IsIpv4 ? load_big_endian_16(ip_header + 2) - ptrdiff_t{kIpHeaderSize} : load_big_endian_16(ip_header + 4);
   ptrdiff_t captured_size = declared_size;
-  ptrdiff_t header_size = kUdpHeaderSize;
   if (const auto present_size = static_cast<ptrdiff_t>(bytes.size() - kTransportOffset);
       truncation == Truncation::kAllow) {
     captured_size = std::min(declared_size, present_size);
   } else if (declared_size > present_size) {
     return false;
   }
+  const auto visit_packet = [&](uint8_t protocol, ptrdiff_t header_size,
+                                uint8_t tcp_flags) __attribute__((always_inline)) {
+    const uint32_t ports = load_big_endian_32(header);
+    visit(Packet{.source = source,
+                 .destination = destination,
+                 .ip_header = ip_header,
+                 .transport_header = header,
+                 .payload = header + header_size,
+                 .ip_length = static_cast<uint32_t>(kIpHeaderSize + declared_size),
+                 .payload_length = static_cast<uint16_t>(declared_size - header_size),
+                 .captured_payload_length = static_cast<uint16_t>(captured_size - header_size),
+                 .source_port = static_cast<uint16_t>(ports >> 16),
+                 .destination_port = static_cast<uint16_t>(ports),
+                 .protocol = protocol,
+                 .ttl = ip_header[IsIpv4 ? 8 : 7],
+                 .tcp_flags = tcp_flags,
+                 .fragment = Fragment::kNone});
+  };
   const uint8_t protocol = ip_header[IsIpv4 ? 9 : 6];
-  uint8_t tcp_flags = 0;
   if (protocol == kProtocolUdp) {
-    if (declared_size < header_size || load_big_endian_16(header + 4) != declared_size) return false;
-  } else {
-    if (protocol != kProtocolTcp || captured_size < ptrdiff_t{kTcpHeaderSize}) return false;
-    header_size = header[12] >> 4 << 2;
-    if (header_size < ptrdiff_t{kTcpHeaderSize} || header_size > captured_size) return false;
-    tcp_flags = header[13];
+    if (declared_size < ptrdiff_t{kUdpHeaderSize} || load_big_endian_16(header + 4) != declared_size) return false;
+    visit_packet(kProtocolUdp, kUdpHeaderSize, 0);
+    return true;
   }
-  const uint32_t ports = load_big_endian_32(header);
-  const uint8_t ttl = ip_header[IsIpv4 ? 8 : 7];
-  packet.source = source;
-  packet.destination = destination;
-  packet.ip_header = ip_header;
-  packet.transport_header = header;
-  packet.payload = header + header_size;
-  packet.ip_length = static_cast<uint32_t>(kIpHeaderSize + declared_size);
-  packet.payload_length = static_cast<uint16_t>(declared_size - header_size);
-  packet.captured_payload_length = static_cast<uint16_t>(captured_size - header_size);
-  packet.source_port = static_cast<uint16_t>(ports >> 16);
-  packet.destination_port = static_cast<uint16_t>(ports);
-  packet.protocol = protocol;
-  packet.ttl = ttl;
-  packet.tcp_flags = tcp_flags;
-  packet.fragment = Fragment::kNone;
+  if (protocol != kProtocolTcp || captured_size < ptrdiff_t{kTcpHeaderSize}) return false;
+  const ptrdiff_t header_size = header[12] >> 4 << 2;
+  if (header_size < ptrdiff_t{kTcpHeaderSize} || header_size > captured_size) return false;
+  visit_packet(kProtocolTcp, header_size, header[13]);
   return true;
+}
+
+/// The same, but it stores the packet.
+template <bool IsIpv4>
+[[gnu::always_inline]] inline bool parse_plain_datagram(ByteView bytes, Packet& packet, Truncation truncation) {
+  return visit_plain_datagram<IsIpv4>(bytes, truncation,
+                                      [&](const Packet& parsed) __attribute__((always_inline)) { packet = parsed; });
 }
 
 /// Parses the payload of a VXLAN datagram: the VXLAN header and a frame. Any VNI is accepted.

@@ -22,6 +22,8 @@ class LowPortIndex {
 
   /// Every key with a higher port has this cell, whose count is never 0.
   static constexpr Cell kHighPortCell = 4096;
+  /// No key has this cell, so a look-up with it finds nothing.
+  static constexpr Cell kEmptyCell = kHighPortCell + 1;
 
   [[gnu::always_inline]] static Cell get_cell(const PackedEntry& key) {
     constexpr uint64_t kHighPortBits = uint64_t{0xfc00} << 16;
@@ -48,7 +50,7 @@ class LowPortIndex {
   }
 
  private:
-  std::array<std::atomic<uint32_t>, kHighPortCell + 1> counts_{};
+  std::array<std::atomic<uint32_t>, kEmptyCell + 1> counts_{};
 };
 
 }  // namespace seawall

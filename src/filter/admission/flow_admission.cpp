@@ -98,6 +98,11 @@ Tick FlowAdmission::get_tick() {
   // Other instructions between prefetches would keep their page walks from overlapping.
   for (const Candidate* candidate : closed) state_.hint_prefilter.prefetch(candidate->flow_hash);
   for (const Candidate* candidate : undecided) candidate->flow.prefetch();
+  if (!state_.unused_answers.is_empty(cache_time_)) {
+    for (const Candidate* candidate : undecided) {
+      if (is_initial_syn(*candidate->packet)) state_.unused_answers.prefetch(hash_pair(*candidate->packet));
+    }
+  }
   if (charger_.is_site_contended()) {
     for (const Candidate* candidate : undecided) state_.attempt_sketch.prefetch(candidate->flow_hash);
   } else {

@@ -15,7 +15,7 @@ namespace seawall::filter {
 /// One worker's admission of packets without a session: it ranks each by its evidence, and charges it to its budgets.
 class FlowAdmission {
  public:
-  static constexpr size_t kCandidateCountMax = SessionTable::kHashedKeyCountMax;
+  static constexpr size_t kCandidateCountMax = kBatchSizeMax;
 
   FlowAdmission(SharedState& state, Limiter& limiter)
       : state_(state), charger_(state, limiter), countdown_(state.flow_hash(0)) {}

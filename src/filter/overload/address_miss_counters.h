@@ -6,7 +6,6 @@
 #include <utility>
 #include <vector>
 
-#include "base/address.h"
 #include "base/time.h"
 
 namespace seawall::filter {
@@ -21,9 +20,9 @@ class AddressMissCounters {
   static constexpr uint32_t kQuietCountMax = kCountMax / 8;
 
   /// Multiples of the golden ratio spread consecutive addresses evenly.
-  [[gnu::always_inline]] static uint32_t get_index(const Address& destination) {
+  [[gnu::always_inline]] static uint32_t get_index(uint32_t destination_digest) {
     constexpr uint64_t kMultiplier = 0x9e37'79b9'7f4a'7c15;
-    return (destination.high * 6364136223846793005 + destination.low) * kMultiplier >> (64 - kIndexBitCount);
+    return destination_digest * kMultiplier >> (64 - kIndexBitCount);
   }
 
   void begin_batch(Instant now) {

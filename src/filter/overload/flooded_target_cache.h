@@ -7,7 +7,6 @@
 #include <utility>
 #include <vector>
 
-#include "base/address.h"
 #include "base/prefetch.h"
 #include "base/time.h"
 
@@ -33,8 +32,8 @@ class FloodedTargetCache {
   }
 
   /// `fields` is not 0. Multiples of the golden ratio spread consecutive addresses evenly.
-  [[gnu::always_inline]] uint64_t hash_target(const Address& destination, uint64_t fields) const {
-    return (destination.high * multiplier_ + destination.low) * 0x9e37'79b9'7f4a'7c15 + fields * multiplier_;
+  [[gnu::always_inline]] uint64_t hash_target(uint32_t destination_digest, uint64_t fields) const {
+    return destination_digest * 0x9e37'79b9'7f4a'7c15 + fields * multiplier_;
   }
 
   void prefetch(uint64_t hash) const { prefetch_memory(&buckets_[hash >> 48]); }

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
-#include <numeric>
 
 #include "base/branchless.h"
-#include "packet/plain_ipv4_view.h"
+#include "filter/overload/answered_syns.h"
+#include "filter/prefix_finder.h"
 #include "rules/model/reflector_ports.h"
 
 namespace seawall::filter {
@@ -46,7 +46,7 @@ constexpr SheddingLimits get_limits(OverloadLevel level) {
 }
 
 constexpr auto kOverloadVerdicts = [] {
-  std::array<Verdict, LoadShedder::kBatchSizeMax> verdicts;
+  PerPacket<Verdict> verdicts;
   verdicts.fill({Reason::kOverload});
   return verdicts;
 }();
@@ -60,61 +60,40 @@ bool is_sessions_only(const BatchContext& context) {
   return context.overload_level == OverloadLevel::kSessionsOnly && context.rules->is_enforced_everywhere();
 }
 
-bool is_enforced(const rules::CompiledPrefix* prefix) {
-  return prefix != nullptr && prefix->mode == rules::Mode::kEnforce;
-}
-
 }  // namespace
 
-std::span<const ByteView> LoadShedder::select_datagrams(std::span<const ByteView> datagrams,
-                                                        const BatchContext& context) {
-  SEAWALL_ASSERT(datagrams.size() <= kBatchSizeMax);
-  if (context.overload_level == OverloadLevel::kNone || context.rules == nullptr || context.local_bypass ||
-      !context.observer_mode || !should_examine_batch(datagrams.size())) {
-    return datagrams;
-  }
+void LoadShedder::shed_misses(const BatchContext& context) {
+  if (!update_miss_ratio(context.overload_level)) return;
   begin_batch(context);
-  datagram_count_ = datagrams.size();
   kept_bits_ = {};
-  is_sessions_only(context) ? read_keys<false>(datagrams) : read_keys<true>(datagrams);
-  parse_other_datagrams(datagrams.data());
-  state_.table.observe_hashed({keys_.data(), datagram_count_}, *context.observer_mode, lookup_results_);
+  IndexList portless;
+  if (batch_.has_portless_packets)
+    batch_.misses.move_if(portless, [this](size_t index) { return !batch_.has_ports(index); });
   if (is_sessions_only(context)) {
     select_by_address();
   } else {
     select_by_service(context);
     if (context.overload_level < OverloadLevel::kQuietServicesOnly) select_by_flow(context);
   }
-  if (has_few_misses_) return datagrams;
-  if (has_portless_packets_) select_portless_packets(context);
-  return collect_kept_datagrams(datagrams);
+  if (!portless.empty()) select_portless_packets(portless, context);
+  collect_kept_packets();
 }
 
-void LoadShedder::record_allowed_packets(const Filter& filter, std::span<const Verdict> verdicts,
-                                         const BatchContext& context) {
-  const uint64_t allowed_count = verdict_counters_.get_packet_count({Reason::kAllowRule});
-  if (std::exchange(allowed_count_, allowed_count) == allowed_count) return;
+void LoadShedder::record_allowed_packet(const Packet& packet, const BatchContext& context) {
   batch_time_ = context.now;
   miss_counters_.begin_batch(context.now - uncounted_duration_);
-  for (size_t index = 0; index < verdicts.size(); ++index) {
-    if (verdicts[index].reason != Reason::kAllowRule) continue;
-    const Packet& packet = filter.get_packet(index);
-    const rules::ServerRef server = context.rules->find_server(packet.destination);
-    size_t counter_index = MissCounters::kPortlessIndex;
-    if (packet.has_ports()) {
-      const SlotState key{SlotState::pack_key(make_inbound_key(packet))};
-      counter_index =
-          get_counter_index(server.policy->find_service(Transport{packet.protocol}, packet.destination_port),
-                            hash_target(packet.destination, key, packet.tcp_flags));
-    }
-    miss_counters_.mark_allowed(miss_counters_.locate_record(server.index), counter_index);
+  const rules::ServerRef server = context.rules->find_server(packet.destination);
+  size_t counter_index = MissCounters::kPortlessIndex;
+  if (packet.has_ports()) {
+    const SlotState key{SlotState::pack_key(make_inbound_key(packet))};
+    counter_index = get_counter_index(server.policy->find_service(Transport{packet.protocol}, packet.destination_port),
+                                      hash_target(digest_address(packet.destination), key, packet.tcp_flags));
   }
+  miss_counters_.mark_allowed(miss_counters_.locate_record(server.index), counter_index);
 }
 
 void LoadShedder::begin_batch(const BatchContext& context) {
   const SheddingLimits limits = get_limits(context.overload_level);
-  // The lower levels classify more of the misses, so they need more of them to save time.
-  miss_period_max_ = context.overload_level < OverloadLevel::kCritical ? 2 : 8;
   quiet_selector_.adapt_to_rate(limits.quiet_rate, context.now);
   flood_selector_.adapt_to_rate(limits.flood_rate, context.now);
   allowed_selector_.adapt_to_rate(limits.admitted_flow_rate, context.now);
@@ -133,23 +112,19 @@ void LoadShedder::begin_batch(const BatchContext& context) {
   random_state_ = random_state_ * 6364136223846793005 + 1442695040888963407;
 }
 
-bool LoadShedder::should_examine_batch(size_t packet_count) {
-  if (remaining_skip_count_ == 0) return true;
-  remaining_skip_count_ -= std::min(remaining_skip_count_, packet_count);
-  return false;
-}
-
-void LoadShedder::record_miss_ratio(size_t miss_count) {
+bool LoadShedder::update_miss_ratio(OverloadLevel level) {
   constexpr size_t kWindowSize = 16384;
-  examined_count_ += datagram_count_;
-  examined_miss_count_ += miss_count;
-  if (examined_count_ < kWindowSize) return;
-  has_few_misses_ = examined_miss_count_ < examined_count_ / miss_period_max_;
-  if (has_few_misses_) remaining_skip_count_ = 4 * kWindowSize;
-  examined_count_ = examined_miss_count_ = 0;
+  examined_count_ += batch_.datagrams.size();
+  examined_miss_count_ += batch_.datagrams.size() - batch_.hits.size();
+  if (examined_count_ >= kWindowSize) {
+    // The lower levels classify more of the misses, so they need more of them to save time.
+    const size_t miss_period_max = level < OverloadLevel::kCritical ? 2 : 8;
+    has_few_misses_ = std::exchange(examined_miss_count_, 0) < std::exchange(examined_count_, 0) / miss_period_max;
+  }
+  return !has_few_misses_;
 }
 
-[[gnu::always_inline]] inline uint64_t LoadShedder::hash_target(const Address& destination, SlotState key,
+[[gnu::always_inline]] inline uint64_t LoadShedder::hash_target(uint32_t destination_digest, SlotState key,
                                                                 uint8_t tcp_flags) const {
   const uint64_t is_tcp = key.has(SlotState::kTcp) ? 1 : 0;
   const uint64_t is_reflected =
@@ -157,128 +132,49 @@ void LoadShedder::record_miss_ratio(size_t miss_count) {
   const uint64_t flags = ((tcp_flags & (kTcpSyn | kTcpAck)) == kTcpSyn ? kSynFlag : 0) + is_reflected * kReflectedFlag;
   // Reflected packets have one target, whatever their destination port.
   const uint64_t service = key.bits & (SlotState::kTcp | UINT16_MAX) & (is_reflected - 1);
-  return (flooded_targets_.hash_target(destination, 8 * service + 4 + flags) & ~(kSynFlag | kReflectedFlag)) + flags;
+  return (flooded_targets_.hash_target(destination_digest, 8 * service + 4 + flags) & ~(kSynFlag | kReflectedFlag)) +
+         flags;
 }
 
-template <bool NeedsTargets>
-[[gnu::noinline]] void LoadShedder::read_keys(std::span<const ByteView> datagrams) {
-  const KeyedHash hash = state_.table.get_key_hash();  // A copy, which the stores below cannot alias.
-  parsed_count_ = 0;
-  for (size_t index = 0; index < datagrams.size(); ++index) {
-    const PlainIpv4View packet(datagrams[index]);
-    const auto store_key = [&](uint64_t transport_bit, uint8_t tcp_flags) __attribute__((always_inline)) {
-      const PackedEntry key{{packet.get_ports() | transport_bit}, {packet.get_addresses()}};
-      ip_lengths_[index] = packet.get_ip_length();
-      keys_[index].hash = key.hash_key(hash);
-      keys_[index].key_bits = key.state.bits;
-      keys_[index].address_word = key.addresses[0];
-      keys_[index].low_port_cell = LowPortIndex::get_cell(key);
-      if constexpr (NeedsTargets) {
-        target_hashes_[index] = hash_target(key.get_server(), key.state, tcp_flags);
-      } else {
-        address_indexes_[index] = AddressMissCounters::get_index(key.get_server());
-      }
-    };
-    if (const bool is_plain = packet.is_plain(); is_plain && packet.is_udp()) {
-      store_key(0, 0);
-    } else if (is_plain && packet.is_tcp()) {
-      store_key(SlotState::kTcp, packet.get_tcp_flags());
-    } else {
-      parsed_indexes_[parsed_count_++] = index;
-    }
-  }
-}
-
-[[gnu::noinline]] void LoadShedder::parse_other_datagrams(const ByteView* datagrams) {
-  const KeyedHash& hash = state_.table.get_key_hash();
-  has_portless_packets_ = false;
-  for (const uint16_t index : Indexes(parsed_indexes_.data(), std::exchange(parsed_count_, 0))) {
-    Packet& packet = packets_[index];
-    const auto store_key = [&](const Packet& parsed) __attribute__((always_inline)) {
-      ip_lengths_[index] = parsed.ip_length;
-      keys_[index].assign_key(hash, make_inbound_key(parsed), packet.source, packet.destination);
-      target_hashes_[index] = hash_target(parsed.destination, {keys_[index].key_bits}, parsed.tcp_flags);
-      address_indexes_[index] = AddressMissCounters::get_index(parsed.destination);
-    };
-    // A local packet stays in registers.
-    Packet parsed;  // NOLINT(*-member-init): the parser sets every member
-    if (parse_plain_datagram<false>(datagrams[index], parsed, Truncation::kRefuse)) [[likely]] {
-      packet.source = parsed.source;
-      packet.destination = parsed.destination;
-      store_key(parsed);
-      continue;
-    }
-    keys_[index] = {};
-    target_hashes_[index] = 0;
-    address_indexes_[index] = 0;
-    if (parse_datagram(datagrams[index], packet) != ParseResult::kOk) {
-      keep_packet(index);
-      continue;
-    }
-    parsed_indexes_[parsed_count_++] = index;
-    ip_lengths_[index] = packet.ip_length;
-    has_portless_packets_ = has_portless_packets_ || !packet.has_ports();
-    if (packet.has_ports()) store_key(packet);
-  }
+[[gnu::always_inline]] inline void LoadShedder::store_target_hash(size_t index) {
+  target_hashes_[index] = hash_target(batch_.get_destination_digest(index), {batch_.keys[index].key_bits},
+                                      static_cast<uint8_t>(batch_.headers[index].kind));
 }
 
 [[gnu::noinline]] void LoadShedder::select_by_service(const BatchContext& context) {
+  IndexList& others = batch_.misses;
+  for (const size_t index : others) store_target_hash(index);
 #pragma GCC unroll 4
-  for (const uint64_t hash : std::span(target_hashes_.data(), datagram_count_)) flooded_targets_.prefetch(hash);
-  // The kinds of packets alternate unpredictably, so they are separated without a branch.
-  PerPacket<bool> is_cached;
-  for (size_t index = 0, count = datagram_count_; index < count; ++index) {
-    is_cached[index] = flooded_targets_.contains(target_hashes_[index]);
-  }
-  PerPacket<uint16_t> others;
-  size_t other_count = 0;
+  for (const size_t index : others) flooded_targets_.prefetch(target_hashes_[index]);
   const size_t sampled_remainder = reduce_to_range(random_state_, kMissPeriod);
-  for (size_t index = 0, count = datagram_count_; index < count; ++index) {
-    others[other_count] = unselected_[index - other_count] = index;
-    other_count += to_opaque_count(!is_cached[index]) | to_opaque_count(static_cast<bool>(lookup_results_[index])) |
-                   to_opaque_count(index % kMissPeriod == sampled_remainder);
+  PerPacket<bool> is_cached;
+  unselected_.clear();
+  others.move_if(unselected_, [&](size_t index) {
+    is_cached[index] = flooded_targets_.contains(target_hashes_[index]);
+    return (int{is_cached[index]} & int{index % kMissPeriod != sampled_remainder}) != 0;
+  });
+  for (size_t position = (random_state_ >> 40) % kHitPeriod; position < batch_.hits.size(); position += kHitPeriod) {
+    store_target_hash(batch_.hits[position]);
+    others.append(batch_.hits[position]);
   }
-  unselected_count_ = datagram_count_ - other_count;
-  PerPacket<uint16_t> hits;
-  size_t hit_count = 0;
-  for (size_t position = 0; position < other_count; ++position) {
-    const uint16_t index = hits[hit_count] = others[position - hit_count] = others[position];
-    hit_count += to_opaque_count(static_cast<bool>(lookup_results_[index]));
-  }
-  record_miss_ratio(datagram_count_ - hit_count);
-  for (const uint16_t index : Indexes(hits.data(), hit_count)) keep_packet(index);
-  other_count -= hit_count;
-  for (size_t position = (random_state_ >> 40) % kHitPeriod; position < hit_count; position += kHitPeriod) {
-    others[other_count++] = hits[position];
-  }
-  for (const ServiceCounter& counter : find_counters({others.data(), other_count}, *context.rules)) {
-    if (lookup_results_[counter.packet_index]) {
+  for (const ServiceCounter& counter : find_counters(others, *context.rules)) {
+    if (batch_.lookup_results[counter.packet_index]) {
       credit_hit(counter);
     } else if (select_miss(counter, is_cached[counter.packet_index] ? kMissPeriod : 1)) {
       keep_packet(counter.packet_index);
     } else {
-      unselected_[unselected_count_++] = counter.packet_index;
+      unselected_.append(counter.packet_index);
     }
   }
 }
 
 [[gnu::noinline]] void LoadShedder::select_by_address() {
-  // The kinds of packets alternate unpredictably, so they are separated without a branch.
-  PerPacket<uint16_t> hits;
-  PerPacket<uint16_t> candidates;
-  size_t hit_count = 0;
-  size_t candidate_count = 0;
-  for (size_t index = 0, count = datagram_count_; index < count; ++index) {
-    const size_t is_hit = to_opaque_count(static_cast<bool>(lookup_results_[index]));
-    hits[hit_count] = candidates[candidate_count] = index;
-    hit_count += is_hit;
-    candidate_count += to_opaque_count(!address_counters_.is_flooded(address_indexes_[index])) & ~is_hit;
-  }
-  record_miss_ratio(datagram_count_ - hit_count);
-  for (const uint16_t index : Indexes(hits.data(), hit_count)) keep_packet(index);
-  for (const uint16_t index : Indexes(candidates.data(), candidate_count)) {
-    if (keys_[index].hash == 0) continue;
-    const uint32_t count = address_counters_.add_miss(address_indexes_[index]);
+  const auto get_counter_index = [this](size_t index) {
+    return AddressMissCounters::get_index(batch_.get_destination_digest(index));
+  };
+  batch_.misses.remove_if([&](size_t index) { return address_counters_.is_flooded(get_counter_index(index)); });
+  for (const size_t index : batch_.misses) {
+    const uint32_t count = address_counters_.add_miss(get_counter_index(index));
     if (count <= AddressMissCounters::kQuietCountMax && quiet_address_selector_.select_packet(count))
       keep_packet(index);
   }
@@ -286,33 +182,22 @@ template <bool NeedsTargets>
 
 void LoadShedder::credit_hit(const ServiceCounter& counter) {
   miss_counters_.cancel_misses(*counter.record, counter.index, kCancelledMissCount);
-  if (SlotState{keys_[counter.packet_index].key_bits}.has(SlotState::kTcp) &&
+  if (SlotState{batch_.keys[counter.packet_index].key_bits}.has(SlotState::kTcp) &&
       (target_hashes_[counter.packet_index] & kSynFlag) == 0) {
     miss_counters_.cancel_misses(*counter.record, counter.index + 1, kCancelledMissCount);
   }
 }
 
-inline Address LoadShedder::get_destination(size_t index) const {
-  const HashedKey& key = keys_[index];
-  return key.is_ipv6() ? *key.server : Address::from_ipv4(static_cast<uint32_t>(key.address_word));
-}
-
 [[gnu::flatten, gnu::noinline]] std::span<const LoadShedder::ServiceCounter> LoadShedder::find_counters(
-    Indexes indexes, const rules::RuleSet& rules) {
+    const IndexList& indexes, const rules::RuleSet& rules) {
   PerPacket<const rules::CompiledPrefix*> prefixes;
   size_t count = 0;
-  // A flood usually aims at one prefix, so few packets need a look-up of their own.
-  rules::Ipv4Range range;
-  const rules::CompiledPrefix* prefix = nullptr;
+  const PrefixFinder prefix_finder(rules, batch_, indexes);
   for (const uint16_t index : indexes) {
-    if (keys_[index].hash == 0) continue;
     const Address destination = get_destination(index);
-    if (!range.contains(destination)) {
-      prefix = rules.find_prefix(destination);
-      range = rules.find_ipv4_range(destination);
-    }
+    const rules::CompiledPrefix* prefix = prefix_finder.find_prefix(destination);
     if (!is_enforced(prefix)) [[unlikely]] {
-      keep_packet(index);
+      if (!batch_.lookup_results[index]) keep_packet(index);
       continue;
     }
     rules.prefetch_server(*prefix, destination);
@@ -322,7 +207,7 @@ inline Address LoadShedder::get_destination(size_t index) const {
   const std::span counters(service_counters_.data(), count);
   for (ServiceCounter& counter : counters) {
     const uint64_t flags = target_hashes_[counter.packet_index];
-    const SlotState key{keys_[counter.packet_index].key_bits};
+    const SlotState key{batch_.keys[counter.packet_index].key_bits};
     const rules::ServerRef server =
         rules.find_server(*prefixes[counter.packet_index], get_destination(counter.packet_index));
     const rules::CompiledService& service = server.policy->find_service(
@@ -339,7 +224,8 @@ inline bool LoadShedder::select_miss(const ServiceCounter& counter, uint32_t sam
   uint32_t count = miss_counters_.add_misses(*counter.record, counter.index, sample_period);
   if (counter.is_shared && count > kQuietCountMax) {
     // A service has few counts for its ports, so that a flood at all of them does not raise those of others.
-    const uint64_t port_key = static_cast<uint16_t>(keys_[counter.packet_index].key_bits) % 251 << 4 | counter.index;
+    const uint64_t port_key =
+        static_cast<uint16_t>(batch_.keys[counter.packet_index].key_bits) % 251 << 4 | counter.index;
     const uint64_t port_hash = state_.flow_hash(reinterpret_cast<uintptr_t>(counter.record), port_key);
     count = std::min(count, miss_counters_.add_misses(port_hash, sample_period));
   }
@@ -348,24 +234,24 @@ inline bool LoadShedder::select_miss(const ServiceCounter& counter, uint32_t sam
       MissCounters::is_allowed(*counter.record, counter.index) ? allowed_selector_ : flood_selector_;
   if (counter.index != MissCounters::kPortlessIndex && selector.selects_less_than_one_in(kMissPeriod, count)) {
     flooded_targets_.insert_target(target_hashes_[counter.packet_index]);
-    address_counters_.mark_flooded(AddressMissCounters::get_index(get_destination(counter.packet_index)));
+    address_counters_.mark_flooded(AddressMissCounters::get_index(batch_.get_destination_digest(counter.packet_index)));
   } else if (sample_period != 1) {
     flooded_targets_.erase_target(target_hashes_[counter.packet_index]);
   }
   return selector.select_packet(count, sample_period);
 }
 
-[[gnu::noinline]] void LoadShedder::select_portless_packets(const BatchContext& context) {
-  for (const uint16_t index : Indexes(parsed_indexes_.data(), parsed_count_)) {
-    const Packet& packet = packets_[index];
-    if (packet.has_ports()) continue;
-    const rules::CompiledPrefix* prefix = context.rules->find_prefix(packet.destination);
+[[gnu::noinline]] void LoadShedder::select_portless_packets(const IndexList& indexes, const BatchContext& context) {
+  for (const uint16_t index : indexes) {
+    const PacketHeader& header = batch_.headers[index];
+    const Address destination = get_destination(index);
+    const rules::CompiledPrefix* prefix = header.is_valid() ? context.rules->find_prefix(destination) : nullptr;
     const auto may_have_session = [&] {
-      return packet.fragment == Fragment::kLater &&
-             state_.address_index.find(packet.source, packet.destination) != PairLevel::kNone;
+      return header.fragment == Fragment::kLater &&
+             state_.address_index.find(batch_.get_addresses(index).first, destination) != PairLevel::kNone;
     };
     const auto find_counter = [&] {
-      const uint32_t server_index = context.rules->find_server(*prefix, packet.destination).index;
+      const uint32_t server_index = context.rules->find_server(*prefix, destination).index;
       return ServiceCounter{&miss_counters_.locate_record(server_index), index, MissCounters::kPortlessIndex};
     };
     if (!is_enforced(prefix) || may_have_session() || select_miss(find_counter(), 1)) keep_packet(index);
@@ -380,50 +266,47 @@ inline bool LoadShedder::select_miss(const ServiceCounter& counter, uint32_t sam
   const EntryPrefilter entry_prefilter(lines);
   const AttemptSketch sketch(lines);
 
-  PerPacket<uint16_t> reflected_storage;
-  size_t reflected_count = 0;
-  for (size_t number = 0, count = unselected_count_; number < count; ++number) {
-    const uint16_t index = reflected_storage[reflected_count] = unselected_[number - reflected_count] =
-        unselected_[number];
-    reflected_count += target_hashes_[index] / kReflectedFlag % 2;
-  }
-  const Indexes reflected(reflected_storage.data(), reflected_count);
-  const Indexes attempts(unselected_.data(), unselected_count_ - reflected_count);
-  for (const uint16_t index : reflected) hint_prefilter.prefetch(keys_[index].hash);
+  IndexList& attempts = unselected_;
+  IndexList reflected;
+  attempts.move_if(reflected, [this](size_t index) { return (target_hashes_[index] & kReflectedFlag) != 0; });
+  for (const uint16_t index : reflected) hint_prefilter.prefetch(batch_.keys[index].hash);
 #pragma GCC unroll 4
-  for (const uint16_t index : attempts) sketch.prefetch(keys_[index].hash);
+  for (const uint16_t index : attempts) sketch.prefetch(batch_.keys[index].hash);
 
   PerPacket<uint16_t> candidate_storage;
   uint16_t* candidate_end = candidate_storage.data();
   for (const uint16_t index : reflected) {
     *candidate_end = index;
-    candidate_end += to_opaque_count(hint_prefilter.may_contain(keys_[index].hash, time));
+    candidate_end += to_opaque_count(hint_prefilter.may_contain(batch_.keys[index].hash, time));
   }
   // The flow's own count keeps a few heavy flows from taking the share of their target.
   const auto select_flow = [this](FairSelector& selector, size_t index) {
     const uint32_t target_count = miss_counters_.add_misses(target_hashes_[index]);
-    return selector.select_packet(target_count * miss_counters_.add_misses(keys_[index].hash));
+    return selector.select_packet(target_count * miss_counters_.add_misses(batch_.keys[index].hash));
   };
-  const bool has_answers = !state_.unused_answers.is_empty(time);
-  const auto has_unused_answer = [&](size_t index) {
-    if (!has_answers || (target_hashes_[index] & kSynFlag) == 0) return false;
-    const PackedEntry key = keys_[index].to_packed_entry();
-    return state_.unused_answers.find_value(state_.address_index.hash_pair(key.get_remote(), key.get_server()), time) >
-           0U;
-  };
+  // The SYNs that the sketch does not know may come from an address that has answered a challenge.
+  IndexList syns;
+  const uint64_t syn_flag = state_.unused_answers.is_empty(time) ? 0 : kSynFlag;
+  uint16_t* syn_end = syns.get_end();
   for (const uint16_t index : attempts) {
-    const uint64_t hash = keys_[index].hash;
-    *candidate_end = index;
+    const uint64_t hash = batch_.keys[index].hash;
+    *candidate_end = *syn_end = index;
     candidate_end += to_opaque_count(entry_prefilter.may_contain(hash, time));
-    if ((sketch.record_attempt(hash) || has_unused_answer(index)) && select_flow(retry_selector_, index)) [[unlikely]] {
+    if (!sketch.record_attempt(hash)) [[likely]] {
+      syn_end += target_hashes_[index] & syn_flag;
+    } else if (select_flow(retry_selector_, index)) {
       keep_packet(index);
     }
   }
+  syns.set_end(syn_end);
+  visit_answered_syns(state_, batch_, syns, time, [&](size_t index) {
+    if (select_flow(retry_selector_, index)) keep_packet(index);
+  });
 
   const Indexes candidates(candidate_storage.data(), candidate_end);
-  for (const uint16_t index : candidates) state_.flow_cache.locate_flow(keys_[index].hash).prefetch();
+  for (const uint16_t index : candidates) state_.flow_cache.locate_flow(batch_.keys[index].hash).prefetch();
   for (const uint16_t index : candidates) {
-    const FlowCache::Flow flow = state_.flow_cache.locate_flow(keys_[index].hash);
+    const FlowCache::Flow flow = state_.flow_cache.locate_flow(batch_.keys[index].hash);
     if (!flow.may_have_entry()) {
       // The prefilter also holds the flows that have answered a challenge, which the sketch may forget.
       if (!flow.try_record_first_attempt(time) && select_flow(retry_selector_, index)) keep_packet(index);
@@ -432,25 +315,22 @@ inline bool LoadShedder::select_miss(const ServiceCounter& counter, uint32_t sam
     // A flood can consist of admitted flows, so only those at a player's rate have no bound, and in a growing backlog
     // only handshakes and hinted flows.
     const bool is_exempt = (context.overload_level == OverloadLevel::kModerate || flow.has_urgent_entry()) &&
-                           !state_.rate_meter.is_metered(keys_[index].hash);
+                           !state_.rate_meter.is_metered(batch_.keys[index].hash);
     if (is_exempt || select_flow(admitted_flow_selector_, index)) keep_packet(index);
   }
 }
 
-[[gnu::noinline]] std::span<const ByteView> LoadShedder::collect_kept_datagrams(std::span<const ByteView> datagrams) {
-  std::memcpy(verdicts_.data(), kOverloadVerdicts.data(), datagrams.size() * sizeof(Verdict));
-  uint32_t shed_byte_count = std::reduce(ip_lengths_.begin(), ip_lengths_.begin() + datagrams.size());
-  size_t kept_count = 0;
-  for (size_t word_index = 0; word_index < kept_bits_.size(); ++word_index) {
+void LoadShedder::collect_kept_packets() {
+  std::memcpy(batch_.verdicts.data(), kOverloadVerdicts.data(), batch_.datagrams.size() * sizeof(Verdict));
+  for (const size_t index : batch_.hits) batch_.verdicts[index] = {};
+  batch_.misses.clear();
+  for (size_t word_index = 0; 64 * word_index < batch_.datagrams.size(); ++word_index) {
     for (uint64_t word = kept_bits_[word_index]; word != 0; word &= word - 1) {
       const size_t index = 64 * word_index + std::countr_zero(word);
-      kept_datagrams_[kept_count++] = datagrams[index];
-      verdicts_[index] = {};
-      shed_byte_count -= ip_lengths_[index];
+      batch_.misses.append(index);
+      batch_.verdicts[index] = {};
     }
   }
-  verdict_counters_.add({Reason::kOverload}, datagrams.size() - kept_count, shed_byte_count);
-  return {kept_datagrams_.data(), kept_count};
 }
 
 }  // namespace seawall::filter

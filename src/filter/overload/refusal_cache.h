@@ -8,6 +8,8 @@
 #include "filter/admission/challenge.h"
 #include "filter/admission/traffic_class.h"
 #include "filter/limits/token_bucket.h"
+#include "filter/packet_batch.h"
+#include "packet/parser.h"
 #include "rules/lookup/rule_set.h"
 
 namespace seawall::filter {
@@ -29,69 +31,74 @@ class RefusalCache {
 
   /// `packet` goes to an open port with `profile`.
   void insert_refusal(const Packet& packet, const rules::Profile& profile, Reason reason) {
-    Entry& entry = entries_[compute_index(packet)];
-    if (!entry.matches(packet)) entry = {packet.destination, &profile, pack_service(packet)};
-    tags_[compute_index(packet)] = compute_tag(packet);
-    const size_t kind = get_kind(packet, profile);
-    entry.reasons[kind] = reason;
-    entry.expiries[kind] = last_expiry_ = now_ + kLifetime;
+    const uint64_t target = pack_target(digest_address(packet.destination), packet.destination_port,
+                                        rules::HeaderScreen::get_kind(packet), !packet.is_ipv4());
+    Entry& entry = entries_[compute_index(target)];
+    if (entry.target != target || entry.destination != packet.destination) {
+      const bool has_patterns =
+          !profile.queries.get_patterns().empty() || !profile.first_packets.get_patterns().empty();
+      entry = {target, packet.protocol == kProtocolUdp && has_patterns ? &profile : nullptr, packet.destination};
+    }
+    last_expiry_ = now_ + kLifetime;
+    const size_t variant = entry.get_variant(
+        packet.source_port, [&] { return packet.get_payload(); }, [&] { return is_a2s_request(packet); });
+    entry.refusals[variant] = (last_expiry_ & ~kReasonMask) | static_cast<BucketTime>(reason);
   }
 
-  /// A quick test: if it is false, find_reason finds nothing.
-  bool may_contain(const Packet& packet) const { return tags_[compute_index(packet)] == compute_tag(packet); }
-
-  std::optional<Reason> find_reason(const Packet& packet) const {
-    const Entry& entry = entries_[compute_index(packet)];
-    if (!entry.matches(packet)) return std::nullopt;
-    const size_t kind = get_kind(packet, *entry.profile);
-    return now_ < entry.expiries[kind] ? std::optional(entry.reasons[kind]) : std::nullopt;
+  /// Looks up a packet of `batch` whose key is of the family.
+  template <bool IsIpv6>
+  [[gnu::always_inline]] std::optional<Reason> find_reason(const PacketBatch& batch, size_t index) const {
+    const uint64_t target = pack_target(batch.get_destination_digest(index), batch.get_destination_port(index),
+                                        batch.headers[index].kind, IsIpv6);
+    const Entry& entry = entries_[compute_index(target)];
+    if (entry.target != target || (IsIpv6 && entry.destination != batch.get_addresses<true>(index).second)) {
+      return std::nullopt;
+    }
+    const BucketTime refusal = entry.refusals[entry.get_variant(
+        batch.get_source_port(index), [&] { return batch.get_payload(index); },
+        [&] { return is_a2s_datagram(batch.datagrams[index]); })];
+    return now_ < refusal ? std::optional(static_cast<Reason>(refusal & kReasonMask)) : std::nullopt;
   }
 
  private:
   static constexpr int kIndexBitCount = 10;
   /// Well below the debt that separates two priorities.
   static constexpr BucketTime kLifetime = kBucketSecond / 250;
+  static constexpr BucketTime kReasonMask = UINT8_MAX;
 
-  struct Entry {
+  struct alignas(64) Entry {
+    uint64_t target = 0;
+    const rules::Profile* profile = nullptr;  ///< Null if the payload does not matter.
     Address destination;
-    const rules::Profile* profile = nullptr;
-    uint64_t service = 0;
-    // By get_kind.
-    std::array<BucketTime, 4> expiries{};
-    std::array<Reason, 4> reasons{};
+    std::array<BucketTime, 4> refusals{};  ///< By variant: the expiry, with the reason in its lowest bits.
 
-    bool matches(const Packet& packet) const {
-      return ((destination.high ^ packet.destination.high) | (destination.low ^ packet.destination.low) |
-              (service ^ pack_service(packet))) == 0;
+    /// Tells apart the packets of one target whose payload or source port gives them another budget or rank.
+    [[gnu::always_inline]] size_t get_variant(uint16_t source_port, auto get_payload, auto is_a2s) const {
+      if (profile != nullptr) {
+        const ByteView payload = get_payload();
+        if (profile->is_query(payload, payload.size())) return is_a2s() ? 3 : 2;
+        if (!profile->is_valid_first_packet(payload, payload.size())) return 1;
+      }
+      return rules::is_reflector_port(source_port) ? 1 : 0;
     }
   };
 
-  /// Never 0, so that no packet matches an unused entry.
-  static uint64_t pack_service(const Packet& packet) {
-    return (static_cast<uint64_t>(packet.fragment) + 1) << 32 | uint32_t{packet.destination_port} << 16 |
-           uint32_t{packet.protocol} << 8 | packet.tcp_flags;
+  [[gnu::noinline]] static bool is_a2s_datagram(ByteView datagram) {
+    Packet packet{};
+    return parse_datagram(datagram, packet) == ParseResult::kOk && is_a2s_request(packet);
   }
 
-  /// Tells apart the packets of one target whose payload or source port gives them another budget or rank.
-  static size_t get_kind(const Packet& packet, const rules::Profile& profile) {
-    if (packet.protocol != kProtocolUdp) return 0;
-    if (profile.is_query(packet.get_payload(), packet.payload_length)) return is_a2s_request(packet) ? 3 : 2;
-    return may_start_udp_flow(packet, profile) ? 0 : 1;
+  /// Never 0, so that no packet matches an unused entry.
+  static uint64_t pack_target(uint32_t destination_digest, uint16_t port, uint16_t kind, bool is_ipv6) {
+    return uint64_t{destination_digest} << 32 | (uint32_t{port} << 16 | (kind + (is_ipv6 ? 0x8000 : 0x4000)));
   }
 
   /// Needs no key: a collision only sends packets through the ordinary stages.
-  static uint64_t hash_target(const Packet& packet) {
+  static size_t compute_index(uint64_t target) {
     constexpr uint64_t kGoldenRatio = 0x9e37'79b9'7f4a'7c15;
-    const uint64_t sum = packet.destination.high + packet.destination.low + (pack_service(packet) << 24);
-    return sum * kGoldenRatio;
-  }
-  static size_t compute_index(const Packet& packet) { return hash_target(packet) >> (64 - kIndexBitCount); }
-  static uint8_t compute_tag(const Packet& packet) {
-    return static_cast<uint8_t>(hash_target(packet) >> (56 - kIndexBitCount));
+    return target * kGoldenRatio >> (64 - kIndexBitCount);
   }
 
-  /// Packets to other targets read only these, which stay in the processor's cache.
-  std::array<uint8_t, size_t{1} << kIndexBitCount> tags_{};
   std::array<Entry, size_t{1} << kIndexBitCount> entries_{};
   std::pair<const rules::RuleSet*, uint64_t> rule_identity_;
   BucketTime now_ = 0;

@@ -23,8 +23,9 @@ struct UnparsedStage {
 };
 
 /// Returns a hash for a flow that has no ports and that enforcing drops, such as a tunnel, and 0 for other packets.
-uint64_t hash_portless_flow(const Packet& packet, Reason reason) {
+uint64_t hash_portless_flow(const Filter& filter, size_t index, Reason reason) {
   if (reason != Reason::kOtherProtocol && reason != Reason::kForgedSource) return 0;
+  const Packet packet = filter.get_packet(index);
   const std::array<uint64_t, 5> words{packet.source.high, packet.source.low, packet.destination.high,
                                       packet.destination.low, packet.protocol};
   return XXH3_64bits(words.data(), sizeof(words));
@@ -67,11 +68,6 @@ void Sampler::sample_batch(const Filter& filter, std::span<const ByteView> datag
   sample_datagrams(filter, datagrams, verdicts, context, random_bits);
 }
 
-void Sampler::sample_shed_datagrams(const LoadShedder& shedder, std::span<const ByteView> datagrams,
-                                    const BatchContext& context, uint32_t random_bits) {
-  sample_datagrams(shedder, datagrams, shedder.get_verdicts(), context, random_bits);
-}
-
 void Sampler::sample_unlisted_datagram(ByteView datagram, const BatchContext& context, uint32_t random_bits) {
   sample_datagrams(UnparsedStage{}, std::array{datagram}, std::array{Verdict{Reason::kUnlistedRouter}}, context,
                    random_bits);
@@ -83,11 +79,9 @@ void Sampler::sample_datagrams(const Stage& stage, std::span<const ByteView> dat
   const uint32_t period = period_.load(std::memory_order_relaxed);
   const size_t stride = options_.is_by_flow ? 1 : period;
   for (size_t index = random_bits & (stride - 1); index < datagrams.size(); index += stride) {
-    if (std::is_same_v<Stage, LoadShedder> && verdicts[index].reason != Reason::kOverload) continue;
     uint64_t flow_hash = stage.get_flow_hash(index);
     if constexpr (std::is_same_v<Stage, Filter>) {
-      if (options_.is_by_flow && flow_hash == 0)
-        flow_hash = hash_portless_flow(stage.get_packet(index), verdicts[index].reason);
+      if (options_.is_by_flow && flow_hash == 0) flow_hash = hash_portless_flow(stage, index, verdicts[index].reason);
     }
     const auto flow_bits = static_cast<uint32_t>(flow_hash >> 16);
     if (options_.is_by_flow && ((flow_bits & (period - 1)) != 0 || flow_hash == 0)) continue;

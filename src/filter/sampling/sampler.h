@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "filter/filter.h"
-#include "filter/overload/load_shedder.h"
 #include "filter/sampling/flow_selector.h"
 #include "filter/sampling/sample.h"
 
@@ -37,9 +36,6 @@ class Sampler {
   /// Samples the batch that `filter` has just classified. Any worker may call it; it locks only for a selected packet.
   void sample_batch(const Filter& filter, std::span<const ByteView> datagrams, std::span<const Verdict> verdicts,
                     const BatchContext& context, uint32_t random_bits);
-  /// The same for those of `datagrams` that `shedder` has just shed.
-  void sample_shed_datagrams(const LoadShedder& shedder, std::span<const ByteView> datagrams,
-                             const BatchContext& context, uint32_t random_bits);
 
   /// The same for a datagram from an address that is no router's.
   void sample_unlisted_datagram(ByteView datagram, const BatchContext& context, uint32_t random_bits);

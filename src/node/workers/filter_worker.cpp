@@ -47,7 +47,8 @@ void FilterWorker::process_datagrams(std::span<const Datagram> datagrams, const 
       (view.health == Health::kReady && view.may_be_routed) || (view.health != Health::kDown && !datagrams.empty());
   context_.share_start = budget_divisor_.update_share_start(view.now, is_in_use);
   overload_detector_.measure_utilization(view.now, datagrams.size(), read_thread_cpu_time);
-  context_.overload_level = overload_detector_.update_level(view.now, port_->get_backlog_age(), datagrams.size());
+  if (can_shed_)
+    context_.overload_level = overload_detector_.update_level(view.now, port_->get_backlog_age(), datagrams.size());
   sampler_registry_.refresh_list(samplers_, sampler_generation_);
   input_sampler_.sample_batch(datagrams.size(), view.now, [&](size_t index) {
     return std::pair{datagrams[index].payload, TrafficStage::kReceived};
@@ -112,40 +113,15 @@ void FilterWorker::process_run(std::span<const Datagram> datagrams, const BatchV
       accepted_source = datagram.source;
     }
     batch[batch_size++] = datagram.payload;
-    if (batch_size == batch.size()) process_batch({batch.data(), std::exchange(batch_size, 0)}, view);
+    if (batch_size == batch.size())
+      process_verdicts(filter_.classify_batch({batch.data(), std::exchange(batch_size, 0)}, context_), view);
   }
-  if (batch_size != 0) process_batch({batch.data(), batch_size}, view);
-  classify_pending_datagrams(view);
+  if (batch_size != 0) process_verdicts(filter_.classify_batch({batch.data(), batch_size}, context_), view);
   send_output();
-}
-
-void FilterWorker::process_batch(std::span<const ByteView> datagrams, const BatchView& view) {
-  const std::span<const ByteView> kept = can_shed_ ? shedder_.select_datagrams(datagrams, context_) : datagrams;
-  if (kept.size() == datagrams.size()) {
-    classify_pending_datagrams(view);
-    classify_datagrams(datagrams, view);
-    return;
-  }
-  // The kept datagrams have the verdict of a session here, which attack accounting ignores.
-  traffic_sampler_.sample_batch(datagrams, shedder_.get_verdicts(), context_.rules, context_.now);
-  for (const auto& sampler : samplers_)
-    sampler->sample_shed_datagrams(shedder_, datagrams, context_, sampling_random_());
-  if (pending_count_ + kept.size() > pending_datagrams_.size()) classify_pending_datagrams(view);
-  std::ranges::copy(kept, pending_datagrams_.begin() + pending_count_);
-  pending_count_ += kept.size();
-}
-
-void FilterWorker::classify_pending_datagrams(const BatchView& view) {
-  if (pending_count_ != 0) classify_datagrams({pending_datagrams_.data(), std::exchange(pending_count_, 0)}, view);
-}
-
-void FilterWorker::classify_datagrams(std::span<const ByteView> datagrams, const BatchView& view) {
-  process_verdicts(filter_.classify_batch(datagrams, context_), view);
 }
 
 void FilterWorker::process_verdicts(std::span<const filter::Verdict> verdicts, const BatchView& view) {
   const std::span<const ByteView> datagrams = filter_.get_datagrams();
-  shedder_.record_allowed_packets(filter_, verdicts, context_);
   traffic_sampler_.sample_batch(datagrams, verdicts, context_.rules, context_.now);
   output_sampler_.sample_batch(verdicts.size(), context_.now, [&](size_t index) {
     const filter::Reason reason = verdicts[index].reason;
@@ -159,41 +135,48 @@ void FilterWorker::process_verdicts(std::span<const filter::Verdict> verdicts, c
   }
   for (const auto& sampler : samplers_)
     sampler->sample_batch(filter_, datagrams, verdicts, context_, sampling_random_());
-  const MacAddress next_hop_mac = view.cluster->next_hop_mac;
-  const MacAddress filter_mac = view.cluster->filter_mac;
+  append_output(*view.cluster);
+}
+
+[[gnu::noinline]] void FilterWorker::append_output(const ClusterConfig& cluster) {
+  const std::span<const ByteView> datagrams = filter_.get_datagrams();
+  const std::span<const uint32_t> forwarded = filter_.get_forwarded_indexes();
   if (output_.size() < output_count_ + datagrams.size()) {
     output_.resize(2 * (output_count_ + datagrams.size()));
     output_flow_hashes_.resize(output_.size());
-    forwarded_indexes_.resize(output_.size());
   }
+  if (filter_.has_fragments()) {
+    for (const size_t index : forwarded) {
+      if (filter_.is_fragment(index)) output_hasher_.record_fragment(filter_.get_addresses(index), context_.now);
+    }
+  }
+  // Copies, which the stores below cannot alias.
+  const MacAddress next_hop_mac = cluster.next_hop_mac;
+  const MacAddress filter_mac = cluster.filter_mac;
+  const bool needs_hasher = output_hasher_.is_needed(context_.now);
   ByteView* output = output_.data() + output_count_;
   uint32_t* flow_hashes = output_flow_hashes_.data() + output_count_;
   // The view refers to Datagram::payload or to a released fragment, which are writable.
   const auto get_datagram = [datagrams](size_t index) {
     return std::span(const_cast<uint8_t*>(datagrams[index].data()), datagrams[index].size());
   };
-  const auto append_output = [&](size_t index, std::span<uint8_t> datagram) {
+  const auto append_datagram = [&](std::span<uint8_t> datagram, uint64_t flow_hash) __attribute__((always_inline)) {
     set_mac_addresses(datagram.data(), next_hop_mac, filter_mac);
     *output++ = datagram;
-    *flow_hashes++ = static_cast<uint32_t>(
-        output_hasher_.hash_packet(filter_.get_packet(index), filter_.get_flow_hash(index), context_.now));
+    *flow_hashes++ = static_cast<uint32_t>(flow_hash);
   };
-
-  // Verdicts alternate unpredictably, so the forwarded datagrams are selected without a branch.
-  uint32_t* const forwarded_indexes = forwarded_indexes_.data();
-  size_t forwarded_count = 0;
-  for (size_t index = 0; index < verdicts.size(); ++index) {
-    forwarded_indexes[forwarded_count] = static_cast<uint32_t>(index);
-    forwarded_count += static_cast<size_t>(verdicts[index].is_forwarded());
-  }
-  const std::span forwarded(forwarded_indexes, forwarded_count);
-  for (const size_t index : forwarded) output_hasher_.record_packet(filter_.get_packet(index), context_.now);
   for (const size_t index : forwarded) {
     // Local bypass passes datagrams that are too short to have MAC addresses.
-    if (datagrams[index].size() >= kDatagramIpOffset) append_output(index, get_datagram(index));
+    if (datagrams[index].size() < kDatagramIpOffset) continue;
+    uint64_t flow_hash = filter_.get_flow_hash(index);
+    if (needs_hasher) [[unlikely]] {
+      flow_hash =
+          output_hasher_.hash_packet(filter_.get_addresses(index), filter_.is_fragment(index), flow_hash, context_.now);
+    }
+    append_datagram(get_datagram(index), flow_hash);
   }
   for (const size_t index : filter_.get_challenged_indexes()) {
-    append_output(index, filter_.rewrite_as_challenge(index, get_datagram(index)));
+    append_datagram(filter_.rewrite_as_challenge(get_datagram(index)), filter_.get_flow_hash(index));
   }
   output_count_ = output - output_.data();
 }

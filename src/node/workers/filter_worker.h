@@ -9,7 +9,6 @@
 #include "filter/admission/budget_divisor.h"
 #include "filter/filter.h"
 #include "filter/output_hasher.h"
-#include "filter/overload/load_shedder.h"
 #include "filter/overload/overload_detector.h"
 #include "filter/sampling/sampler.h"
 #include "io/datagram/datagram_port.h"
@@ -29,10 +28,11 @@ class FilterWorker {
         fragment_buffer_(state.fragment_buffer),
         flow_cache_(state.flow_cache),
         filter_(state),
-        shedder_(state, filter_.get_verdict_counters()),
         output_hasher_(state.address_index),
         soft_state_queues_(soft_state_queues),
-        sampler_registry_(registry) {}
+        sampler_registry_(registry) {
+    filter_.enable_shedding();
+  }
 
   void run(WorkerHandle& handle);
   /// Only for benchmarks, which saturate the worker to measure the cost of classification. See journal/shedding.md.
@@ -55,12 +55,9 @@ class FilterWorker {
   /// Processes and sends those of `datagrams` that have the next hop of the first, and puts the others in
   /// deferred_datagrams_. `context_.observer_mode` applies to all of them.
   void process_run(std::span<const Datagram> datagrams, const BatchView& view);
-  /// Sheds load if necessary. What remains is classified once it fills a batch.
-  void process_batch(std::span<const ByteView> datagrams, const BatchView& view);
-  void classify_pending_datagrams(const BatchView& view);
-  void classify_datagrams(std::span<const ByteView> datagrams, const BatchView& view);
   /// Samples the filter's last batch, and appends what must be sent to the output.
   void process_verdicts(std::span<const filter::Verdict> verdicts, const BatchView& view);
+  void append_output(const ClusterConfig& cluster);
   void sweep_fragments(const BatchView& view);
   /// Sends to `context_.next_hop`.
   void send_output();
@@ -70,10 +67,7 @@ class FilterWorker {
   filter::FragmentBuffer& fragment_buffer_;
   const filter::FlowCache& flow_cache_;
   filter::Filter filter_;
-  filter::LoadShedder shedder_;
   filter::OutputHasher output_hasher_;
-  std::array<ByteView, filter::Filter::kBatchSizeMax> pending_datagrams_;
-  size_t pending_count_ = 0;
   std::vector<Datagram> deferred_datagrams_;
   std::vector<Datagram> resumed_datagrams_;
   filter::BatchContext context_;
@@ -94,7 +88,6 @@ class FilterWorker {
   std::vector<ByteView> output_;
   std::vector<uint32_t> output_flow_hashes_;
   size_t output_count_ = 0;
-  std::vector<uint32_t> forwarded_indexes_;  ///< Of one batch.
 };
 
 }  // namespace seawall

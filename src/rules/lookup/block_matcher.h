@@ -17,6 +17,10 @@ class BlockMatcher {
 
   bool is_empty() const { return first_part_.is_empty(); }
 
+  /// Quick tests: if one is false, no rule with a condition on that address matches.
+  bool may_list_source(const Address& address) const { return may_list<&Matcher::get_sources>(address); }
+  bool may_list_destination(const Address& address) const { return may_list<&Matcher::get_destinations>(address); }
+
   /// See Matcher::screen_packets.
   void screen_packets(std::span<const Packet* const> packets, Screening* screenings) const {
     first_part_.screen_packets(packets, screenings);
@@ -33,6 +37,12 @@ class BlockMatcher {
   }
 
  private:
+  template <auto GetAddresses>
+  [[gnu::always_inline]] bool may_list(const Address& address) const {
+    bool is_listed = (first_part_.*GetAddresses)().may_contain(address);
+    for (const Matcher& part : later_parts_) is_listed |= (part.*GetAddresses)().may_contain(address);
+    return is_listed;
+  }
   void add_later_screenings(std::span<const Packet* const> packets, Screening* screenings) const;
 
   Matcher first_part_;

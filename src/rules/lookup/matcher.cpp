@@ -22,18 +22,18 @@ constexpr size_t kDimensionBytesMax = size_t{256} << 20;
 using Matches = std::span<const Match* const>;
 
 /// One bit per rule, without the summary.
-using RuleBits = std::vector<uint64_t>;
+using RuleWords = std::vector<uint64_t>;
 
-RuleBits make_rule_bits(Matches matches) { return RuleBits((matches.size() + 63) / 64); }
-size_t get_row_size(Matches matches) { return matches.size() <= 64 ? 1 : 1 + make_rule_bits(matches).size(); }
-void flip_bit(RuleBits& bits, size_t position) { bits[position / 64] ^= uint64_t{1} << position % 64; }
+RuleWords make_rule_words(Matches matches) { return RuleWords((matches.size() + 63) / 64); }
+size_t get_row_size(Matches matches) { return matches.size() <= 64 ? 1 : 1 + make_rule_words(matches).size(); }
+void flip_bit(RuleWords& bits, size_t position) { bits[position / 64] ^= uint64_t{1} << position % 64; }
 
 /// Stores each distinct row of a dimension once.
 class RowPool {
  public:
   explicit RowPool(std::vector<uint64_t>& words, size_t row_count_max) : words_(words), row_count_max_(row_count_max) {}
 
-  uint32_t add_row(const RuleBits& bits) {
+  uint32_t add_row(const RuleWords& bits) {
     const auto [entry, is_new] = row_indexes_.try_emplace(bits, row_indexes_.size());
     if (!is_new) return entry->second;
     if (row_indexes_.size() > row_count_max_ || words_.size() * sizeof(uint64_t) > kDimensionBytesMax) {
@@ -49,7 +49,7 @@ class RowPool {
  private:
   std::vector<uint64_t>& words_;
   size_t row_count_max_;
-  absl::flat_hash_map<RuleBits, uint32_t> row_indexes_;
+  absl::flat_hash_map<RuleWords, uint32_t> row_indexes_;
 };
 
 /// Builds a dimension by sweeping its values and flipping a rule's bit where the rule starts or stops matching.
@@ -76,7 +76,7 @@ class ValueDimensionBuilder {
   Matcher::ValueDimension build_dimension() {
     Matcher::ValueDimension dimension;
     RowPool pool(dimension.words, UINT16_MAX);
-    RuleBits bits = make_rule_bits(matches_);
+    RuleWords bits = make_rule_words(matches_);
     std::ranges::sort(flips_);
     flips_.emplace_back(value_count_, 0);
     for (const auto& [value, position] : flips_) {
@@ -112,20 +112,6 @@ FragmentMatch get_fragment_match(const Rule& rule) {
   return is_widened ? FragmentMatch::kAnyFragment : rule.match.fragment;
 }
 
-bool matches_kind(const Rule& rule, uint32_t kind) {
-  const Match& match = rule.match;
-  const auto fragment = static_cast<Fragment>(kind / Matcher::kKindStride);
-  if ((static_cast<uint32_t>(get_fragment_match(rule)) >> static_cast<uint32_t>(fragment) & 1) == 0) return false;
-  kind %= Matcher::kKindStride;
-  const auto protocol = static_cast<uint8_t>(kind >= Matcher::kTcpKindBase ? kProtocolTcp : kind);
-  const bool has_ports = Packet{.protocol = protocol, .fragment = fragment}.has_ports();
-  if (!has_ports && (!match.source_ports.empty() || !match.destination_ports.empty())) return false;
-  const MaskedByte flags = match.tcp_flags;
-  if (flags.mask != 0 && (!has_ports || protocol != kProtocolTcp || (kind & flags.mask) != flags.value)) return false;
-  return match.protocols.empty() ||
-         std::ranges::any_of(match.protocols, [&](const Range& range) { return range.contains(protocol); });
-}
-
 Matcher::ValueDimension build_kind_dimension(const Spec& spec, const std::vector<uint32_t>& rule_indexes,
                                              Matches matches) {
   ValueDimensionBuilder builder(matches, 3 * Matcher::kKindStride);
@@ -150,11 +136,6 @@ std::vector<size_t> rank_payload_offsets(const Spec& spec, const std::vector<uin
   for (const auto& [offset, values] : values_by_offset) offsets.push_back(offset);
   std::ranges::stable_sort(offsets, std::greater(), [&](size_t offset) { return values_by_offset[offset].count(); });
   return offsets;
-}
-
-std::optional<MaskedByte> find_expected_byte(const Match& match, size_t offset) {
-  if (offset < match.payload_offset || offset - match.payload_offset >= match.payload.size()) return std::nullopt;
-  return match.payload[offset - match.payload_offset];
 }
 
 /// Orders rules by the fields that they test, then by their values. A word of such neighbours is zero in most rows
@@ -182,12 +163,12 @@ Matcher::ValueDimension build_payload_dimension(Matches matches, size_t offset) 
 /// The prefixes of one field of all rules. The label of a prefix selects the rules that contain it.
 struct LabelledPrefixes {
   std::vector<PrefixMap::Item> items;
-  std::vector<RuleBits> bits_by_label;
+  std::vector<RuleWords> bits_by_label;
   std::vector<size_t> run_starts{0};  ///< Items are sorted between these indexes.
 
   uint32_t add_label(const std::vector<Prefix>& prefixes, Matches matches) {
     const auto label = static_cast<uint32_t>(bits_by_label.size());
-    bits_by_label.push_back(make_rule_bits(matches));
+    bits_by_label.push_back(make_rule_words(matches));
     for (const Prefix& prefix : prefixes) items.push_back({prefix, label});
     run_starts.push_back(items.size());
     return label;
@@ -206,7 +187,7 @@ struct LabelledPrefixes {
 
 Matcher::AddressDimension build_address_dimension(const Spec& spec, Matches matches, AddressMatch Match::* field) {
   LabelledPrefixes prefixes;
-  RuleBits unconditional = make_rule_bits(matches);
+  RuleWords unconditional = make_rule_words(matches);
   std::map<std::string_view, uint32_t> labels_by_list;
   for (uint32_t position = 0; position < matches.size(); ++position) {
     const AddressMatch& condition = matches[position]->*field;
@@ -229,7 +210,7 @@ Matcher::AddressDimension build_address_dimension(const Spec& spec, Matches matc
   dimension.rows_by_address = PrefixMap(prefixes.items, [&](uint32_t outer_row, uint32_t label) {
     const auto [entry, is_new] = combined_rows.try_emplace({outer_row, label});
     if (is_new) {
-      RuleBits bits = prefixes.bits_by_label[label];
+      RuleWords bits = prefixes.bits_by_label[label];
       std::transform(bits.begin(), bits.end(), &dimension.words[(outer_row + 1) * get_row_size(matches) - bits.size()],
                      bits.begin(), std::bit_or());
       entry->second = pool.add_row(bits);
@@ -240,6 +221,25 @@ Matcher::AddressDimension build_address_dimension(const Spec& spec, Matches matc
 }
 
 }  // namespace
+
+bool matches_kind(const Rule& rule, uint32_t kind) {
+  const Match& match = rule.match;
+  const auto fragment = static_cast<Fragment>(kind / Matcher::kKindStride);
+  if ((static_cast<uint32_t>(get_fragment_match(rule)) >> static_cast<uint32_t>(fragment) & 1) == 0) return false;
+  kind %= Matcher::kKindStride;
+  const auto protocol = static_cast<uint8_t>(kind >= Matcher::kTcpKindBase ? kProtocolTcp : kind);
+  const bool has_ports = Packet{.protocol = protocol, .fragment = fragment}.has_ports();
+  if (!has_ports && (!match.source_ports.empty() || !match.destination_ports.empty())) return false;
+  const MaskedByte flags = match.tcp_flags;
+  if (flags.mask != 0 && (!has_ports || protocol != kProtocolTcp || (kind & flags.mask) != flags.value)) return false;
+  return match.protocols.empty() ||
+         std::ranges::any_of(match.protocols, [&](const Range& range) { return range.contains(protocol); });
+}
+
+std::optional<MaskedByte> find_expected_byte(const Match& match, size_t offset) {
+  if (offset < match.payload_offset || offset - match.payload_offset >= match.payload.size()) return std::nullopt;
+  return match.payload[offset - match.payload_offset];
+}
 
 [[gnu::flatten]] void Matcher::screen_packets(std::span<const Packet* const> packets,
                                               Screening* __restrict screenings) const {

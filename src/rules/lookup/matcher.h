@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstdint>
 #include <numeric>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -36,6 +37,10 @@ class Matcher {
   Matcher copy_for_spec(const Spec& spec) const;
 
   bool is_empty() const { return rule_indexes_.empty(); }
+
+  /// No rule with a condition on an address matches a packet whose address is not in these.
+  const PrefixMap& get_sources() const { return source_.rows_by_address; }
+  const PrefixMap& get_destinations() const { return destination_.rows_by_address; }
 
   /// The first step of visit_matches for a whole batch. One field at a time, it needs a few instructions per packet,
   /// and the cache misses of different packets overlap.
@@ -216,5 +221,11 @@ class Matcher {
   ValueDimension ttl_;
   std::array<ValueDimension, kPayloadDimensionCount> payload_bytes_;
 };
+
+/// Returns whether `rule` accepts the protocol, the TCP flags and the Fragment value of `kind`; see
+/// Matcher::kTcpKindBase.
+bool matches_kind(const Rule& rule, uint32_t kind);
+/// Returns the condition of `match` on the payload's byte at `offset`.
+std::optional<MaskedByte> find_expected_byte(const Match& match, size_t offset);
 
 }  // namespace seawall::rules

@@ -50,11 +50,17 @@ class PrefixMap {
     return {Address::from_ipv4(first).low, uint64_t{last} - first + 1};
   }
 
+  /// A quick test: if it is false, find returns 0.
+  [[gnu::always_inline]] bool may_contain(const Address& address) const {
+    return address.is_ipv4() ? ipv4_blocks_.may_have_value(address.to_ipv4())
+                             : ipv6_blocks_.may_have_value(address.high);
+  }
+  /// The bitmaps of may_contain. That of IPv6 takes Address::high.
+  const BlockBitmap<uint32_t>& get_ipv4_blocks() const { return ipv4_blocks_; }
+  const BlockBitmap<uint64_t>& get_ipv6_blocks() const { return ipv6_blocks_; }
   /// Equal to find(address) != 0, and faster where that is rare.
   [[gnu::always_inline]] bool contains(const Address& address) const {
-    const bool may_have_value =
-        address.is_ipv4() ? ipv4_blocks_.may_have_value(address.to_ipv4()) : ipv6_blocks_.may_have_value(address.high);
-    return may_have_value && find(address) != 0;
+    return may_contain(address) && find(address) != 0;
   }
 
   /// Calls `visit(index, find(get_address(index)))` for each index below `count`, which is at most kBatchSizeMax. It

@@ -43,9 +43,11 @@ RuleSet::RuleSet(Spec spec, const RuleSet* previous)
   if (previous != nullptr && previous->spec_.rules == spec_.rules && previous->spec_.lists == spec_.lists) {
     block_rules_ = previous->block_rules_.copy_for_spec(spec_);
     other_rules_ = previous->other_rules_.copy_for_spec(spec_);
+    header_screen_ = previous->header_screen_;
   } else {
     block_rules_ = BlockMatcher(spec_);
     other_rules_ = compile_other_rules(spec_);
+    header_screen_ = HeaderScreen(spec_);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "rules/lookup/block_matcher.h"
+#include "rules/lookup/header_screen.h"
 #include "rules/lookup/server_map.h"
 #include "rules/model/spec.h"
 
@@ -32,6 +33,8 @@ class RuleSet {
   /// Returns addresses around `address` for which find_prefix returns the same; none for IPv6.
   Ipv4Range find_ipv4_range(const Address& address) const { return servers_.find_ipv4_range(address); }
   bool is_protected(const Address& address) const { return servers_.is_protected(address); }
+  /// A quick test: if it is false, so is is_protected.
+  bool may_be_protected(const Address& address) const { return servers_.may_be_protected(address); }
 
   /// Returns whether every protected prefix has Mode::kEnforce.
   bool is_enforced_everywhere() const { return is_enforced_everywhere_; }
@@ -60,6 +63,11 @@ class RuleSet {
   /// Selects the state of a rule's rate limit, if it has one, below kRuleCountMax. It follows the rule's name from
   /// `previous`.
   uint32_t get_budget_index(uint32_t rule_index) const { return budget_indexes_[rule_index]; }
+
+  const HeaderScreen& get_header_screen() const { return header_screen_; }
+  /// For the address conditions that the HeaderScreen leaves.
+  const BlockMatcher& get_block_rules() const { return block_rules_; }
+  const Matcher& get_other_rules() const { return other_rules_; }
 
   bool has_block_rules() const { return !block_rules_.is_empty(); }
   /// Returns the index of the first matching rule whose action is kBlock.
@@ -109,6 +117,7 @@ class RuleSet {
   bool is_enforced_everywhere_;
   BlockMatcher block_rules_;
   Matcher other_rules_;
+  HeaderScreen header_screen_;
 };
 
 }  // namespace seawall::rules

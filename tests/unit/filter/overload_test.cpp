@@ -94,7 +94,7 @@ class OverloadTest : public testing::Test, public TestFilter {
                       action = 'allow'
                       protocol = 'udp'
                       destination_port = 30000)") {
-    shedder = std::make_unique<LoadShedder>(state, filter.get_verdict_counters());
+    filter.enable_shedding();
     context.overload_level = OverloadLevel::kModerate;
     flood_udp(2s);
     send_flood(20ms);
@@ -111,9 +111,7 @@ class OverloadTest : public testing::Test, public TestFilter {
       for (int index = 0; index < kBatchSize; ++index) {
         datagrams[index] = {buffers[index].data(), write_datagram(make_packet(flood_number_++), {}, buffers[index])};
       }
-      const std::span<const ByteView> kept = shedder->select_datagrams(datagrams, context);
-      counts[Reason::kOverload] += kBatchSize - static_cast<int>(kept.size());
-      for (const Verdict verdict : filter.classify_batch(kept, context)) ++counts[verdict.reason];
+      for (const Verdict verdict : filter.classify_batch(datagrams, context)) ++counts[verdict.reason];
     }
     return counts;
   }
@@ -312,7 +310,7 @@ TEST_F(OverloadTest, AdmitsTheSynAfterAChallengeAnswerThatPrecededTheOverload) {
     Bytes datagram = build_datagram(syn);
     ASSERT_EQ(filter.classify_batch(std::array{ByteView(datagram)}, context)[0].reason, Reason::kChallenged);
     Packet challenge{};
-    ASSERT_EQ(parse_datagram(filter.rewrite_as_challenge(0, datagram), challenge), ParseResult::kOk);
+    ASSERT_EQ(parse_datagram(filter.rewrite_as_challenge(datagram), challenge), ParseResult::kOk);
     PacketSpec reset = syn;
     reset.tcp_flags = kTcpRst;
     reset.tcp_sequence = challenge.get_tcp_acknowledgement();
@@ -373,7 +371,7 @@ TEST_F(OverloadTest, ForwardsOnlySessionsAtTheLastLevel) {
 
 TEST(LoadShedder, LastLevelAdmitsAJoinAtAnUnfloodedServer) {
   TestFilter test;
-  test.shedder = std::make_unique<LoadShedder>(test.state, test.filter.get_verdict_counters());
+  test.filter.enable_shedding();
   test.context.overload_level = OverloadLevel::kSessionsOnly;
   test.flood_udp(100ms);
   EXPECT_TRUE(test.is_forwarded(make_udp(kPlayer, 5000, parse_address("203.0.113.11"))));
@@ -405,9 +403,10 @@ TEST_F(OverloadTest, SamplesExactlyTheShedPacketsOfABatch) {
   for (uint16_t port = 5001; port < 5050; ++port) datagrams.push_back(build_datagram(make_udp(kPlayer, port)));
   const std::vector<ByteView> views(datagrams.begin(), datagrams.end());
   context.overload_level = OverloadLevel::kSessionsOnly;
-  ASSERT_EQ(shedder->select_datagrams(views, context).size(), 1);
-  Sampler sampler({.prefix = Prefix{kPlayer, 32}}, context.now);
-  sampler.sample_shed_datagrams(*shedder, views, context, 0);
+  const std::span<const Verdict> verdicts = filter.classify_batch(views, context);
+  ASSERT_EQ(std::ranges::count(verdicts, Verdict{Reason::kOverload}), views.size() - 1);
+  Sampler sampler({.prefix = Prefix{kPlayer, 32}, .is_drops_only = true}, context.now);
+  sampler.sample_batch(filter, views, verdicts, context, 0);
   const std::vector<Sample> samples = decode_samples(sampler.take_samples());
   EXPECT_EQ(samples.size(), 49);
   for (const Sample& sample : samples) EXPECT_EQ(sample.verdict.reason, "overload");

@@ -7,7 +7,6 @@
 #include <string>
 
 #include "filter/filter.h"
-#include "filter/overload/load_shedder.h"
 #include "packet/builder.h"
 #include "rules/formats/parser.h"
 
@@ -64,12 +63,7 @@ class TestFilter {
     table.merge(std::array{SessionEntry{make_key(spec), {Tick{1100}, proof}}}, true);
   }
 
-  Verdict classify_datagram(ByteView datagram) {
-    if (shedder && shedder->select_datagrams({&datagram, 1}, context).empty()) return shedder->get_verdicts()[0];
-    const std::span<const Verdict> verdicts = filter.classify_batch({&datagram, 1}, context);
-    if (shedder) shedder->record_allowed_packets(filter, verdicts, context);
-    return verdicts[0];
-  }
+  Verdict classify_datagram(ByteView datagram) { return filter.classify_batch({&datagram, 1}, context)[0]; }
   Verdict classify_packet(const PacketSpec& spec) { return classify_datagram(build_datagram(spec)); }
   Reason get_reason(const PacketSpec& spec) { return classify_packet(spec).reason; }
   bool is_forwarded(const PacketSpec& spec) { return classify_packet(spec).get_disposition() == Disposition::kForward; }
@@ -100,7 +94,6 @@ class TestFilter {
   SessionTable table{{.max_sessions = 1000, .address_index = &address_index}};
   SharedState state;
   Filter filter{state};
-  std::unique_ptr<LoadShedder> shedder;  ///< Only tests of overload set it.
   /// Each fragment gets a verdict at once. FragmentSite tests what becomes of its datagram.
   BatchContext context{.now = Instant{std::chrono::hours(1)}, .holds_fragments = false};
 

@@ -1,0 +1,125 @@
+#include "filter/packet_batch.h"
+
+#include <cstring>
+
+#include "base/error.h"
+#include "filter/shared_state.h"
+#include "packet/parser.h"
+
+namespace seawall::filter {
+namespace {
+
+using rules::HeaderScreen;
+
+constexpr PerPacket<Verdict> kEstablishedVerdicts{};
+
+}  // namespace
+
+void PacketBatch::read_datagrams(std::span<const ByteView> input, const KeyedHash& table_hash,
+                                 const HeaderScreen& screen) {
+  SEAWALL_ASSERT(input.size() <= kBatchSizeMax);
+  datagrams = input;
+  has_fragments = has_portless_packets = false;
+  std::memcpy(verdicts.data(), kEstablishedVerdicts.data(), input.size() * sizeof(Verdict));
+  IndexList others;
+  read_plain_ipv4_datagrams(table_hash, screen, others);
+  if (!others.empty()) read_other_datagrams(others, table_hash, screen);
+}
+
+[[gnu::always_inline]] inline void PacketBatch::store_packet(size_t index, const uint8_t* datagram,
+                                                             const Packet& packet, const KeyedHash& table_hash,
+                                                             const HeaderScreen& screen) {
+  PacketHeader& header = headers[index];
+  header.ip_length = static_cast<uint16_t>(packet.ip_length);
+  header.payload_length = packet.payload_length;
+  header.payload_byte = screen.get_payload_byte(packet);
+  header.kind = HeaderScreen::get_kind(packet);
+  header.payload_offset = static_cast<uint16_t>(packet.payload - datagram);
+  header.fragment = packet.fragment;
+  auto& [source, destination] = addresses_[index];
+  if (!packet.is_ipv4()) {
+    source = {packet.source.high, packet.source.low};
+    destination = {packet.destination.high, packet.destination.low};
+  }
+  keys[index].assign_key(table_hash, make_inbound_key(packet), source, destination);
+  if (!packet.is_ipv4()) keys[index].address_word |= digest_address(packet.destination);
+}
+
+[[gnu::noinline, gnu::flatten]] void PacketBatch::read_plain_ipv4_datagrams(const KeyedHash& table_hash,
+                                                                            const HeaderScreen& screen,
+                                                                            IndexList& others) {
+  const KeyedHash hash = table_hash;  // A copy, which the stores below cannot alias.
+  const std::span<const ByteView> input = datagrams;
+  for (size_t index = 0; index < input.size(); ++index) {
+    const ByteView datagram = input[index];
+    const auto store = [&](const Packet& packet) __attribute__((always_inline)) {
+      store_packet(index, datagram.data(), packet, hash, screen);
+    };
+    if (!visit_plain_datagram<true>(datagram, Truncation::kRefuse, store)) [[unlikely]] {
+      others.append(index);
+    }
+  }
+}
+
+[[gnu::noinline, gnu::flatten]] void PacketBatch::read_other_datagrams(const IndexList& indexes,
+                                                                       const KeyedHash& table_hash,
+                                                                       const HeaderScreen& screen) {
+  const KeyedHash hash = table_hash;  // A copy, which the stores below cannot alias.
+  for (const size_t index : indexes) {
+    const ByteView datagram = datagrams[index];
+    const auto store = [&](const Packet& packet) __attribute__((always_inline)) {
+      store_packet(index, datagram.data(), packet, hash, screen);
+    };
+    if (!visit_plain_datagram<false>(datagram, Truncation::kRefuse, store)) [[unlikely]] {
+      read_unusual_datagram(index, table_hash, screen);
+    }
+  }
+}
+
+[[gnu::noinline]] void PacketBatch::read_unusual_datagram(size_t index, const KeyedHash& table_hash,
+                                                          const HeaderScreen& screen) {
+  const ByteView datagram = datagrams[index];
+  Packet packet;  // NOLINT(*-member-init): the parser sets every member
+  const bool is_valid = packet_detail::parse_any_datagram(datagram, packet, Truncation::kRefuse) == ParseResult::kOk;
+  has_fragments = has_fragments || (is_valid && packet.fragment != Fragment::kNone);
+  if (is_valid && packet.has_ports()) {
+    store_packet(index, datagram.data(), packet, table_hash, screen);
+    return;
+  }
+  has_portless_packets = true;
+  keys[index] = {.key_bits = SlotState::kIpv6, .low_port_cell = LowPortIndex::kEmptyCell};
+  PacketHeader& header = headers[index];
+  header = {.ip_length = static_cast<uint16_t>(is_valid ? packet.ip_length : datagram.size()),
+            .kind = HeaderScreen::kPortlessKind};
+  if (!is_valid) return;
+  header.payload_offset = static_cast<uint16_t>(packet.payload - datagram.data());
+  header.fragment = packet.fragment;
+  addresses_[index] = {packet.source, packet.destination};
+}
+
+void PacketBatch::look_up_sessions(SessionTable& table, std::optional<ObserverMode> mode) {
+  const size_t count = datagrams.size();
+  for (size_t first = 0; mode && first < count; first += SessionTable::kHashedKeyCountMax) {
+    const size_t part_count = std::min(count - first, SessionTable::kHashedKeyCountMax);
+    table.observe_hashed({&keys[first], part_count}, *mode, {&lookup_results[first], part_count});
+  }
+  for (size_t index = 0; !mode && index < count; ++index) {
+    const auto session = has_ports(index) ? table.find(keys[index].to_packed_entry().unpack({}).key) : std::nullopt;
+    lookup_results[index].proof = session ? session->entry.value.proof : ProofLevel::kNone;
+  }
+  // Hits and misses alternate unpredictably, so they are separated without a branch.
+  hits.clear();
+  misses.clear();
+  uint16_t* const hit_indexes = hits.get_end();
+  uint16_t* const miss_indexes = misses.get_end();
+  size_t hit_count = 0;
+#pragma GCC unroll 4
+  for (size_t index = 0; index < count; ++index) {
+    hit_indexes[hit_count] = miss_indexes[index - hit_count] = static_cast<uint16_t>(index);
+    hit_count += to_opaque_count(static_cast<bool>(lookup_results[index]));
+  }
+  hits.set_end(hit_indexes + hit_count);
+  misses.set_end(miss_indexes + (count - hit_count));
+}
+
+}  // namespace seawall::filter
