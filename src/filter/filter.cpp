@@ -1,43 +1,13 @@
 #include "filter/filter.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/branchless.h"
-#include "filter/overload/answered_syns.h"
 #include "filter/prefix_finder.h"
 #include "packet/parser.h"
 
 namespace seawall::filter {
-namespace {
-
-/// The packets of one batch that the RefusalCache refuses, unless their flow or address is known.
-struct Attempts {
-  /// Gives each of `indexes` that is in `cache` its reason and appends it. The others go to the batch's misses.
-  template <bool IsIpv6>
-  [[gnu::flatten, gnu::noinline]] void add_packets(PacketBatch& batch, const IndexList& indexes,
-                                                   const RefusalCache& cache, const FlowCache& flow_cache) {
-    uint16_t* attempt_end = packets.get_end();
-    uint16_t* syn_end = syns.get_end();
-    for (const size_t index : indexes) {
-      const std::optional<Reason> reason = cache.find_reason<IsIpv6>(batch, index);
-      if (!reason) [[unlikely]] {
-        batch.misses.append(index);
-        continue;
-      }
-      flow_cache.locate_flow(batch.keys[index].hash).prefetch();
-      batch.verdicts[index].reason = *reason;
-      *attempt_end++ = *syn_end = static_cast<uint16_t>(index);
-      syn_end += to_opaque_count((batch.headers[index].kind & (kTcpSyn | kTcpAck)) == kTcpSyn);
-    }
-    packets.set_end(attempt_end);
-    syns.set_end(syn_end);
-  }
-
-  IndexList packets;
-  IndexList syns;  ///< Among them.
-};
-
-}  // namespace
 
 std::span<const Verdict> Filter::classify_batch(std::span<const ByteView> datagrams, const BatchContext& context) {
   static const rules::HeaderScreen kEmptyScreen;
@@ -60,8 +30,7 @@ std::span<const Verdict> Filter::classify_batch(std::span<const ByteView> datagr
     IndexList unscreened;
     screen_misses(batch_, rules, rule_counters_, admissible, unscreened);
     if (!unscreened.empty()) match_rules(unscreened, context, admissible);
-    refuse_first_attempts(admissible, context);
-    if (!batch_.misses.empty()) admit_packets(rules);
+    admit_misses(admissible, rules);
   }
   if (batch_.has_fragments) return hold_fragments(context);
   result_datagrams_ = datagrams;
@@ -72,7 +41,6 @@ std::span<const Verdict> Filter::classify_batch(std::span<const ByteView> datagr
 }
 
 void Filter::begin_batch(const BatchContext& context) {
-  challenged_indexes_.clear();
   admission_.clear_new_flows();
   if (context.local_bypass || context.rules == nullptr) return;
   limiter_.begin_batch(context.now, context.filters_in_use, context.share_start);
@@ -111,39 +79,30 @@ void Filter::begin_batch(const BatchContext& context) {
   }
 }
 
-[[gnu::noinline]] void Filter::refuse_first_attempts(const AdmissibleMisses& admissible, const BatchContext& context) {
-  IndexList& misses = batch_.misses;
-  misses.clear();
-  const RefusalCache* cache = admission_.find_refusal_cache();
-  if (cache == nullptr) {
-    misses.append(admissible.ipv4);
-    misses.append(admissible.ipv6);
-    return;
-  }
-  const FlowCache& flow_cache = state_.flow_cache;
-  const FlowCache::Time time = FlowCache::to_time(context.now);
-  Attempts attempts;
-  attempts.add_packets<false>(batch_, admissible.ipv4, *cache, flow_cache);
-  attempts.add_packets<true>(batch_, admissible.ipv6, *cache, flow_cache);
-  if (!state_.unused_answers.is_empty(time)) {
-    bool has_answer = false;
-    visit_answered_syns(state_, batch_, attempts.syns, time, [&](size_t index) {
-      batch_.verdicts[index] = {};
-      has_answer = true;
-    });
-    if (has_answer)
-      attempts.packets.move_if(misses, [this](size_t index) { return batch_.verdicts[index] == Verdict{}; });
-  }
-  for (const size_t index : attempts.packets) {
-    if (!flow_cache.locate_flow(batch_.keys[index].hash).try_record_first_attempt(time)) [[unlikely]] {
-      misses.append(index);  // Admission replaces its verdict.
+void Filter::admit_misses(const AdmissibleMisses& admissible, const rules::RuleSet& rules) {
+  // In parts, so that the first packets of a flood renew an expired refusal for the rest of the batch.
+  constexpr size_t kPartSize = 128;
+  constexpr size_t kCandidateCountMin = 64;
+  batch_.misses.clear();
+  for (const IndexList* indexes : {&admissible.ipv4, &admissible.ipv6}) {
+    for (size_t first = 0; first < indexes->size(); first += kPartSize) {
+      const std::span part(indexes->begin() + first, std::min(kPartSize, indexes->size() - first));
+      if (indexes == &admissible.ipv4) {
+        admission_.refuse_first_attempts<false>(batch_, part);
+      } else {
+        admission_.refuse_first_attempts<true>(batch_, part);
+      }
+      if (batch_.misses.size() >= kCandidateCountMin) admit_packets(rules);
     }
   }
-  admission_.count_skipped_candidates(admissible.ipv4.size() + admissible.ipv6.size() - misses.size());
-  if (context.rules->is_enforced_everywhere()) return;
-  for (const size_t index : attempts.packets) {
-    batch_.verdicts[index] =
-        apply_mode(batch_.verdicts[index], context.rules->find_prefix(batch_.get_addresses(index).second));
+  if (!batch_.misses.empty()) admit_packets(rules);
+  if (rules.is_enforced_everywhere()) return;
+  for (const IndexList* indexes : {&admissible.ipv4, &admissible.ipv6}) {
+    const PrefixFinder prefix_finder(rules, batch_, *indexes);
+    for (const size_t index : *indexes) {
+      batch_.verdicts[index] =
+          apply_mode(batch_.verdicts[index], prefix_finder.find_prefix(batch_.get_addresses(index).second));
+    }
   }
 }
 
@@ -166,18 +125,17 @@ void Filter::begin_batch(const BatchContext& context) {
     candidates[position].flow_hash = batch_.keys[misses[position]].hash;
   }
   admission_.classify_candidates(candidates);
-  uint16_t* challenged_end = challenged_indexes_.get_end();
   for (size_t position = 0; position < candidates.size(); ++position) {
-    const Verdict verdict = apply_mode({candidates[position].reason}, packets_[position].prefix);
-    batch_.verdicts[misses[position]] = verdict;
-    *challenged_end = misses[position];
-    challenged_end += to_opaque_count(verdict == Verdict{Reason::kChallenged});
+    batch_.verdicts[misses[position]] = {candidates[position].reason};
   }
-  challenged_indexes_.set_end(challenged_end);
+  batch_.misses.clear();
 }
 
 [[gnu::noinline]] void Filter::finish_batch(std::span<const Verdict> verdicts) {
-  if (forwarded_indexes_.size() <= verdicts.size()) forwarded_indexes_.resize(2 * verdicts.size() + 1);
+  if (forwarded_indexes_.size() <= verdicts.size()) {
+    forwarded_indexes_.resize(2 * verdicts.size() + 1);
+    challenged_indexes_.resize(forwarded_indexes_.size());
+  }
   // Equal verdicts follow each other, so their sums in memory would wait for each other. One word halves that chain.
   constexpr uint64_t kOnePacket = uint64_t{1} << 32;  // Above the bytes of a batch.
   std::array<uint64_t, 2 * kReasons.size()> sums{};
@@ -192,6 +150,13 @@ void Filter::begin_batch(const BatchContext& context) {
     forwarded_end += static_cast<size_t>(verdict.is_forwarded());
   }
   forwarded_count_ = forwarded_end - forwarded_indexes_.data();
+  uint32_t* challenged_end = challenged_indexes_.data();
+  challenged_count_ = sums[2 * static_cast<size_t>(Reason::kChallenged)] / kOnePacket;
+  for (uint32_t index = 0; challenged_end != &challenged_indexes_[challenged_count_]; ++index) {
+    *challenged_end = index;
+    challenged_end += to_opaque_count(std::bit_cast<uint32_t>(verdicts[index]) << 16 ==
+                                      std::bit_cast<uint32_t>(Verdict{Reason::kChallenged}) << 16);
+  }
   for (size_t index = 0; index < sums.size(); ++index) {
     if (sums[index] == 0) continue;
     verdict_counters_.add({static_cast<Reason>(index / 2), index % 2 == 1}, sums[index] / kOnePacket,
@@ -206,7 +171,7 @@ Packet Filter::get_packet(size_t index) const {
 }
 
 std::span<uint8_t> Filter::rewrite_as_challenge(std::span<uint8_t> datagram) {
-  Packet syn{};
+  Packet syn;  // NOLINT(*-member-init): the parser sets every member
   parse_datagram(datagram, syn);
   const auto ip_offset = static_cast<size_t>(syn.ip_header - datagram.data());
   const size_t size = state_.challenge.write_challenge(syn, admission_.get_tick(), datagram.subspan(ip_offset));

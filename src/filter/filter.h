@@ -61,9 +61,9 @@ class Filter {
   bool has_fragments() const { return result_keys_ != batch_.keys.data(); }
   bool is_fragment(size_t index) const { return result_headers_[index].fragment != Fragment::kNone; }
 
-  /// Return the indexes of the last batch's datagrams that are to be forwarded, in order, and challenged.
+  /// Return the indexes of the last batch's datagrams that are to be forwarded, and challenged, in order.
   std::span<const uint32_t> get_forwarded_indexes() const { return {forwarded_indexes_.data(), forwarded_count_}; }
-  std::span<const uint16_t> get_challenged_indexes() const { return challenged_indexes_; }
+  std::span<const uint32_t> get_challenged_indexes() const { return {challenged_indexes_.data(), challenged_count_}; }
 
   /// Returns the last batch's admissions and challenge answers, for the filters to which routers may move those flows.
   std::span<const Hint> get_new_flows() const { return admission_.get_new_flows(); }
@@ -111,8 +111,8 @@ class Filter {
   void cap_sessions(const rules::RuleSet& rules);
   /// Applies check_addresses and all rules to `indexes`, and appends the undecided ones to `admissible`.
   void match_rules(const IndexList& indexes, const BatchContext& context, AdmissibleMisses& admissible);
-  /// Replaces the batch's misses by those of `admissible` that the RefusalCache does not decide.
-  void refuse_first_attempts(const AdmissibleMisses& admissible, const BatchContext& context);
+  void admit_misses(const AdmissibleMisses& admissible, const rules::RuleSet& rules);
+  /// Parses the batch's misses, gives them their verdicts without their mode, and clears the list.
   void admit_packets(const rules::RuleSet& rules);
   /// Counts the verdicts, and selects the datagrams to forward.
   void finish_batch(std::span<const Verdict> verdicts);
@@ -158,9 +158,11 @@ class Filter {
   PerPacket<const Packet*> undecided_{};
   size_t undecided_count_ = 0;
   PerPacket<Candidate> candidates_{};
-  IndexList challenged_indexes_;
-  std::vector<uint32_t> forwarded_indexes_;  ///< It only grows.
+  // These two only grow.
+  std::vector<uint32_t> forwarded_indexes_;
+  std::vector<uint32_t> challenged_indexes_;
   size_t forwarded_count_ = 0;
+  size_t challenged_count_ = 0;
 
   // Those of batch_, or of rebuilt_batch_.
   std::span<const ByteView> result_datagrams_;

@@ -13,7 +13,6 @@ constexpr uint8_t kFragmentTtlMin = 4;
 
 std::span<const Verdict> Filter::hold_fragments(const BatchContext& context) {
   rebuilt_batch_.clear();
-  challenged_indexes_.clear();
   for (size_t index = 0; index < batch_.datagrams.size(); ++index) {
     Verdict& verdict = batch_.verdicts[index];
     if (batch_.headers[index].fragment != Fragment::kNone && verdict.is_forwarded()) {
@@ -75,9 +74,6 @@ bool Filter::try_hold_fragment(size_t index, const Packet& packet, const BatchCo
 }
 
 void Filter::append_packet(ByteView datagram, uint64_t flow_hash, const PacketHeader& header, Verdict verdict) {
-  if (verdict.get_disposition() == Disposition::kChallenge && rebuilt_batch_.datagrams.size() <= UINT16_MAX) {
-    challenged_indexes_.append(rebuilt_batch_.datagrams.size());
-  }
   rebuilt_batch_.datagrams.push_back(datagram);
   rebuilt_batch_.verdicts.push_back(verdict);
   rebuilt_batch_.keys.push_back({.hash = flow_hash});

@@ -30,7 +30,7 @@ class IndexList {
 
   void clear() { count_ = 0; }
   void append(size_t index) { indexes_[count_++] = static_cast<uint16_t>(index); }
-  void append(const IndexList& other) { set_end(std::ranges::copy(other, get_end()).out); }
+  void append(std::span<const uint16_t> other) { set_end(std::ranges::copy(other, get_end()).out); }
 
   /// For loops that keep their position in a register. They may write one element beyond the end that they then set.
   uint16_t* get_end() { return indexes_.data() + count_; }

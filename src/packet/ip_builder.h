@@ -50,17 +50,21 @@ inline size_t get_transport_header_size(const PacketSpec& spec) {
   return spec.protocol == kProtocolIcmp || spec.protocol == kProtocolIcmpv6 ? kIcmpHeaderSize : 0;
 }
 
+// The sums of the IPv4 and TCP headers come from `spec`, because wide loads of freshly stored fields would stall.
+
 inline void write_ipv4_header(const PacketSpec& spec, std::span<uint8_t> packet) {
-  store_big_endian_16(packet.data(), 0x4500);
-  store_big_endian_16(&packet[10], 0);
-  store_big_endian_16(&packet[2], static_cast<uint16_t>(packet.size()));
-  store_big_endian_16(&packet[4], spec.identification);
-  store_big_endian_16(&packet[6], (spec.has_more_fragments ? 0x2000 : 0) | spec.fragment_offset / 8);
-  packet[8] = spec.ttl;
-  packet[9] = spec.protocol;
-  store_big_endian_32(&packet[12], spec.source.to_ipv4());
-  store_big_endian_32(&packet[16], spec.destination.to_ipv4());
-  store_big_endian_16(&packet[10], compute_checksum(packet.first(kIpv4HeaderSize)));
+  const uint32_t length_word = 0x4500'0000 | static_cast<uint16_t>(packet.size());
+  const uint32_t fragment_word =
+      uint32_t{spec.identification} << 16 | (spec.has_more_fragments ? 0x2000 : 0) | spec.fragment_offset / 8;
+  const uint32_t protocol_word = uint32_t{spec.ttl} << 24 | uint32_t{spec.protocol} << 16;
+  const uint32_t source = spec.source.to_ipv4();
+  const uint32_t destination = spec.destination.to_ipv4();
+  const uint16_t checksum = ~fold_sum(uint64_t{length_word} + fragment_word + protocol_word + source + destination);
+  store_big_endian_32(packet.data(), length_word);
+  store_big_endian_32(&packet[4], fragment_word);
+  store_big_endian_32(&packet[8], protocol_word | checksum);
+  store_big_endian_32(&packet[12], source);
+  store_big_endian_32(&packet[16], destination);
 }
 
 inline void write_ipv6_header(const PacketSpec& spec, std::span<uint8_t> packet) {
@@ -101,6 +105,12 @@ inline size_t write_transport_header(const PacketSpec& spec, std::span<uint8_t> 
 
 inline uint16_t compute_segment_checksum(const PacketSpec& spec, ByteView segment) {
   if (spec.protocol == kProtocolIcmp) return compute_checksum(segment);
+  if (spec.protocol == kProtocolTcp) {
+    const uint64_t header_sum = uint64_t{spec.tcp_sequence} + spec.tcp_acknowledgement + spec.source_port +
+                                spec.destination_port + (kTcpHeaderSize / 4 << 12) + spec.tcp_flags + spec.tcp_window;
+    return ~fold_sum(sum_address(spec.source) + sum_address(spec.destination) + kProtocolTcp + segment.size() +
+                     header_sum + sum_bytes(segment.last(spec.payload.size())));
+  }
   const uint16_t checksum = compute_transport_checksum(spec.source, spec.destination, spec.protocol, segment);
   // In UDP a zero means that there is no checksum (RFC 768).
   return checksum == 0 && spec.protocol == kProtocolUdp ? 0xffff : checksum;

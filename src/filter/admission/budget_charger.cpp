@@ -38,6 +38,7 @@ void BudgetCharger::begin_batch(const BatchContext& context) {
   load_epoch_ = LoadMeter::to_epoch(context.now);
   credit_epoch_ = JoinCreditTable::to_epoch(context.now);
   load_increment_ = LoadMeter::kUnit * context.filters_in_use;
+  filters_in_use_ = context.filters_in_use;
   site_refusals_ = 0;
   const SiteBudgets& site = state_.site_budgets;
   is_site_contended_ = limiter_.is_contended(site.flows) || limiter_.is_contended(site.unconfirmed.packets) ||
@@ -187,16 +188,25 @@ Reason BudgetCharger::charge_active_flow(const Candidate& candidate, Rank rank, 
   return Reason::kActiveFlow;
 }
 
-bool BudgetCharger::try_charge_challenge(const Candidate& candidate, Rank rank) {
+bool BudgetCharger::try_charge_challenge(const Candidate& candidate, Rank rank, uint32_t count) {
   // The site's bucket comes first, because the service's is a cache miss in a flood at all servers.
   if (!limiter_.add_charge(state_.site_budgets.challenges, site_limits_.challenges_per_second,
-                           {rank, candidate.load_level}) ||
+                           {rank, candidate.load_level}, count) ||
       !limiter_.add_charge(find_bucket(candidate, TrafficClass::kChallenge),
-                           get_rate(candidate, TrafficClass::kChallenge), {rank, add_port_load(candidate)})) {
+                           get_rate(candidate, TrafficClass::kChallenge), {rank, add_port_load(candidate)}, count)) {
     return false;
   }
   limiter_.commit_charges();
   return true;
+}
+
+uint32_t BudgetCharger::lease_challenges(const Candidate& candidate) {
+  constexpr uint32_t kCountMax = 32;
+  // A millisecond of the service's budget, and a sixteenth of that of the site's.
+  const uint32_t site_count =
+      std::min(get_rate(candidate, TrafficClass::kChallenge) / 1000, site_limits_.challenges_per_second / 16'000);
+  const uint32_t count = std::clamp(site_count / filters_in_use_, 1U, kCountMax);
+  return try_charge_challenge(candidate, Rank::kFirstAttempt, count) ? count : 0;
 }
 
 bool BudgetCharger::try_charge_site(Rank rank, uint32_t packet_count, uint32_t byte_count) {

@@ -38,6 +38,7 @@ struct Candidate {
   LoadLevel load_level;  ///< Of `budget`.
   bool is_load_level_lowered;
   Reason reason;
+  Reason refusal;  ///< Why the attempt was not admitted, if `reason` is Reason::kChallenged.
 };
 
 /// One worker's charging of packets to the budgets of their service and of the site.
@@ -105,7 +106,10 @@ class BudgetCharger {
   Reason charge_admitted_flow(const Candidate& candidate, FlowCache::Entry entry, bool is_heavy);
   /// Beyond the limit on weak traffic, an active flow needs a token of the budget of provisional flows too.
   Reason charge_active_flow(const Candidate& candidate, Rank rank, bool exceeds_weak_limit);
-  bool try_charge_challenge(const Candidate& candidate, Rank rank);
+  bool try_charge_challenge(const Candidate& candidate, Rank rank, uint32_t count = 1);
+  /// Charges several challenges of first attempts like `candidate`, and returns how many. They are so few that the
+  /// leases of all targets together are a small part of a burst.
+  uint32_t lease_challenges(const Candidate& candidate);
   /// Charges packets to the site's budgets only.
   bool try_charge_site(Rank rank, uint32_t packet_count, uint32_t byte_count);
 
@@ -175,6 +179,7 @@ class BudgetCharger {
   uint32_t load_epoch_ = 0;
   uint32_t credit_epoch_ = 0;
   uint32_t load_increment_ = 0;
+  uint32_t filters_in_use_ = 1;
   uint32_t site_refusals_ = 0;  ///< The priorities of the new flows that the site's budgets refused in this batch.
   bool is_site_contended_ = false;
   bool has_quorum_ = true;

@@ -209,19 +209,20 @@ void FlowAdmission::admit_without_evidence(Candidate& candidate) {
   candidate.reason =
       admit_with_rank(candidate, candidate.validity == Validity::kRestricted ? Rank::kInvalid : Rank::kFirstAttempt);
   // Cached refusals count no load, so a flood is cached only while it keeps its level without them.
-  if (candidate.load_level == kLoadLevelMax && get_disposition(candidate.reason) == Disposition::kDrop) {
-    cache_refusal(candidate);
-  }
+  if (candidate.load_level == kLoadLevelMax && !is_admission(candidate.reason)) cache_refusal(candidate);
 }
 
 void FlowAdmission::cache_refusal(const Candidate& candidate) {
+  const bool is_challenged = get_disposition(candidate.reason) == Disposition::kChallenge;
+  if (is_challenged && !is_initial_syn(*candidate.packet)) return;
+  const Reason reason = is_challenged ? candidate.refusal : candidate.reason;
   // These reasons do not hold for every other first attempt of the same kind at the target.
-  if (candidate.reason == Reason::kSiteBudget || candidate.validity == Validity::kTolerated ||
+  if (reason == Reason::kSiteBudget || candidate.validity == Validity::kTolerated ||
       candidate.query_state != QueryState::kOrdinary || !is_valid_source(candidate.packet->source) ||
       !candidate.service->is_open) {
     return;
   }
-  refusal_cache_.insert_refusal(*candidate.packet, *candidate.service->profile, candidate.reason);
+  refusal_cache_.insert_refusal(candidate, reason);
 }
 
 [[gnu::noinline]] bool FlowAdmission::try_accept_challenge_answer(Candidate& candidate) {
@@ -396,7 +397,7 @@ Reason FlowAdmission::admit_restricted_packet(Candidate& candidate, Evidence evi
   return true;
 }
 
-Reason FlowAdmission::admit_with_rank(const Candidate& candidate, Rank rank, bool has_answered_challenge) {
+Reason FlowAdmission::admit_with_rank(Candidate& candidate, Rank rank, bool has_answered_challenge) {
   // A live host above its allowance, such as a proxy, takes the tokens that would go to the flood. Any other client
   // still goes before it, by its own answer or by a retry.
   const bool is_promoted = has_answered_challenge && rank == Rank::kOverAllowance && is_initial_syn(*candidate.packet);
@@ -412,6 +413,7 @@ Reason FlowAdmission::admit_with_rank(const Candidate& candidate, Rank rank, boo
   if ((is_initial_syn(packet) || is_a2s_query(candidate)) && !has_answered_challenge &&
       candidate.service->limits->tcp_challenge && is_valid_source(packet.source) &&
       charger_.try_charge_challenge(candidate, std::min(rank, Rank::kFirstAttempt))) {
+    candidate.refusal = reason;
     return Reason::kChallenged;
   }
   if (rank == Rank::kOverAllowance && starts_flow(candidate.traffic_class)) return Reason::kSourceAllowance;

@@ -23,11 +23,10 @@ class FlowAdmission {
   /// `context.rules` must not be null.
   void begin_batch(const BatchContext& context);
 
-  /// Returns the cache for first attempts, or null while it is empty or their addresses are still looked up.
-  const RefusalCache* find_refusal_cache() const {
-    return has_look_up_shortage_ && !refusal_cache_.is_empty() ? &refusal_cache_ : nullptr;
-  }
-  void count_skipped_candidates(size_t count) { candidate_count_ += static_cast<int64_t>(count); }
+  /// Decides those of `indexes` that are first attempts at a target of the RefusalCache, and appends the others to the
+  /// batch's misses. The packets are of one family, and no rule has decided them. Their verdicts lack their mode.
+  template <bool IsIpv6>
+  void refuse_first_attempts(PacketBatch& batch, std::span<const uint16_t> indexes);
 
   /// Sets the reason of each candidate.
   void classify_candidates(std::span<Candidate> candidates);
@@ -93,7 +92,7 @@ class FlowAdmission {
   void look_up_sources();
   Reason admit_by_evidence(const SourceLookUp& look_up);
   /// Charges the attempt, and then starts its provisional flow or challenges it.
-  Reason admit_with_rank(const Candidate& candidate, Rank rank, bool has_answered_challenge = false);
+  Reason admit_with_rank(Candidate& candidate, Rank rank, bool has_answered_challenge = false);
   /// Charges the packet to a sixteenth of its budget. A running flow also gets the tokens that every rank leaves,
   /// unless it comes from a reflector port.
   Reason admit_restricted_packet(Candidate& candidate, FlowCache::Evidence evidence);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "filter/admission/budget_charger.h"
 #include "filter/admission/challenge.h"
 #include "filter/admission/traffic_class.h"
 #include "filter/limits/token_bucket.h"
@@ -17,7 +18,7 @@ namespace seawall::filter {
 /// One worker's direct-mapped cache of the targets whose budgets have just refused a first attempt. A target is a
 /// destination address, port, protocol and set of TCP flags. The next first attempts get the same reason without a
 /// look-up of their server, service and budgets. Tokens that accrue meanwhile go to the attempts after the entry
-/// expires.
+/// expires. A refused SYN is still challenged, from tokens that its entry leases.
 class RefusalCache {
  public:
   /// Clears the cache if `rules` have changed, because entries refer to their profiles.
@@ -29,8 +30,10 @@ class RefusalCache {
 
   bool is_empty() const { return now_ >= last_expiry_; }
 
-  /// `packet` goes to an open port with `profile`.
-  void insert_refusal(const Packet& packet, const rules::Profile& profile, Reason reason) {
+  /// `candidate` goes to an open port. `reason` is why it was not admitted, whether or not it was then challenged.
+  void insert_refusal(const Candidate& candidate, Reason reason) {
+    const Packet& packet = *candidate.packet;
+    const rules::Profile& profile = *candidate.service->profile;
     const uint64_t target = pack_target(digest_address(packet.destination), packet.destination_port,
                                         rules::HeaderScreen::get_kind(packet), !packet.is_ipv4());
     Entry& entry = entries_[compute_index(target)];
@@ -38,6 +41,13 @@ class RefusalCache {
       const bool has_patterns =
           !profile.queries.get_patterns().empty() || !profile.first_packets.get_patterns().empty();
       entry = {target, packet.protocol == kProtocolUdp && has_patterns ? &profile : nullptr, packet.destination};
+      challenges_[compute_index(target)].leased_count = 0;
+    }
+    if (is_initial_syn(packet) && candidate.service->limits->tcp_challenge) {
+      Challenges& challenges = challenges_[compute_index(target)];
+      challenges = {challenges.leased_count, 0, reason, candidate, packet};
+      challenges.candidate.packet = &challenges.packet;
+      reason = Reason::kChallenged;
     }
     last_expiry_ = now_ + kLifetime;
     const size_t variant = entry.get_variant(
@@ -45,11 +55,10 @@ class RefusalCache {
     entry.refusals[variant] = (last_expiry_ & ~kReasonMask) | static_cast<BucketTime>(reason);
   }
 
-  /// Looks up a packet of `batch` whose key is of the family.
+  /// Looks up a packet of `batch` whose key is of the family. Reason::kChallenged needs charge_challenge.
   template <bool IsIpv6>
   [[gnu::always_inline]] std::optional<Reason> find_reason(const PacketBatch& batch, size_t index) const {
-    const uint64_t target = pack_target(batch.get_destination_digest(index), batch.get_destination_port(index),
-                                        batch.headers[index].kind, IsIpv6);
+    const uint64_t target = pack_target(batch, index, IsIpv6);
     const Entry& entry = entries_[compute_index(target)];
     if (entry.target != target || (IsIpv6 && entry.destination != batch.get_addresses<true>(index).second)) {
       return std::nullopt;
@@ -58,6 +67,22 @@ class RefusalCache {
         batch.get_source_port(index), [&] { return batch.get_payload(index); },
         [&] { return is_a2s_datagram(batch.datagrams[index]); })];
     return now_ < refusal ? std::optional(static_cast<Reason>(refusal & kReasonMask)) : std::nullopt;
+  }
+
+  /// Returns Reason::kChallenged, or the packet's refusal if it gets no challenge.
+  template <bool IsIpv6>
+  [[gnu::always_inline]] Reason charge_challenge(const PacketBatch& batch, size_t index, BudgetCharger& charger) {
+    Challenges& challenges = challenges_[compute_index(pack_target(batch, index, IsIpv6))];
+    if (challenges.leased_count == 0) [[unlikely]] {
+      if (challenges.exhaustion_time != now_) challenges.leased_count = charger.lease_challenges(challenges.candidate);
+      if (challenges.leased_count == 0) {
+        challenges.exhaustion_time = now_;
+        return challenges.refusal;
+      }
+    }
+    const bool is_valid = is_valid_source(batch.get_addresses<IsIpv6>(index).first);
+    challenges.leased_count -= is_valid ? 1 : 0;
+    return is_valid ? Reason::kChallenged : challenges.refusal;
   }
 
  private:
@@ -83,6 +108,15 @@ class RefusalCache {
     }
   };
 
+  /// How the refused SYNs of an entry are challenged.
+  struct Challenges {
+    uint32_t leased_count;
+    BucketTime exhaustion_time;  ///< Of the last batch in which the budgets had no challenge left.
+    Reason refusal;
+    Candidate candidate;  ///< Selects the budgets.
+    Packet packet;        ///< Of `candidate`. Its pointers are invalid.
+  };
+
   [[gnu::noinline]] static bool is_a2s_datagram(ByteView datagram) {
     Packet packet{};
     return parse_datagram(datagram, packet) == ParseResult::kOk && is_a2s_request(packet);
@@ -93,6 +127,11 @@ class RefusalCache {
     return uint64_t{destination_digest} << 32 | (uint32_t{port} << 16 | (kind + (is_ipv6 ? 0x8000 : 0x4000)));
   }
 
+  static uint64_t pack_target(const PacketBatch& batch, size_t index, bool is_ipv6) {
+    return pack_target(batch.get_destination_digest(index), batch.get_destination_port(index),
+                       batch.headers[index].kind, is_ipv6);
+  }
+
   /// Needs no key: a collision only sends packets through the ordinary stages.
   static size_t compute_index(uint64_t target) {
     constexpr uint64_t kGoldenRatio = 0x9e37'79b9'7f4a'7c15;
@@ -100,6 +139,7 @@ class RefusalCache {
   }
 
   std::array<Entry, size_t{1} << kIndexBitCount> entries_{};
+  std::array<Challenges, size_t{1} << kIndexBitCount> challenges_{};  ///< Parallel to entries_.
   std::pair<const rules::RuleSet*, uint64_t> rule_identity_;
   BucketTime now_ = 0;
   BucketTime last_expiry_ = 0;

@@ -16,7 +16,7 @@ void flood_with_syns(TestFilter& test) { test.send_traffic(50'000, 1s, make_spoo
 PacketSpec answer_challenge(TestFilter& test, const PacketSpec& syn) {
   Bytes datagram = build_datagram(syn);
   EXPECT_EQ(test.classify_datagram(datagram).reason, Reason::kChallenged);
-  const ByteView reply = test.filter.rewrite_as_challenge(0, datagram);
+  const ByteView reply = test.filter.rewrite_as_challenge(datagram);
   Packet challenge{};
   EXPECT_EQ(parse_datagram(reply, challenge), ParseResult::kOk);
   EXPECT_EQ(challenge.ip_length, get_ip_packet_size(syn));

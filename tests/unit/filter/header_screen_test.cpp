@@ -120,8 +120,8 @@ TEST(HeaderScreen, ChangesNoVerdictAndNoRuleCount) {
         Bytes& datagram = datagrams.emplace_back(build_datagram(spec));
         if (datagrams.size() % 8 == 0) datagram.insert(datagram.begin() + kDatagramIpOffset - 2, {0x81, 0, 0, 1});
       }
-      const auto verdicts =
-          test.filter.classify_batch(std::vector<ByteView>(datagrams.begin(), datagrams.end()), test.context);
+      const std::vector<ByteView> views(datagrams.begin(), datagrams.end());
+      const auto verdicts = test.filter.classify_batch(views, test.context);
       for (size_t index = 0; index < datagrams.size(); ++index) {
         const Packet packet = test.filter.get_packet(index);
         const auto expected =
