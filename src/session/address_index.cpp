@@ -94,6 +94,13 @@ PairLevel AddressIndex::find_level(uint64_t pair_hash, int32_t age_limit) const 
   }
 }
 
+bool AddressIndex::try_replace_cell(std::atomic<uint64_t>& target, uint64_t expected, uint64_t cell) const {
+  if (has_second_writer_.load(std::memory_order_acquire)) return target.compare_exchange_strong(expected, cell);
+  if (target.load(std::memory_order_relaxed) != expected) return false;
+  target.store(cell, std::memory_order_release);
+  return true;
+}
+
 bool AddressIndex::try_store_cell(size_t bucket_index, uint64_t cell, int32_t kept_ticks_min) {
   auto& cells = buckets_[bucket_index].cells;
   while (true) {
@@ -101,7 +108,7 @@ bool AddressIndex::try_store_cell(size_t bucket_index, uint64_t cell, int32_t ke
     uint64_t victim_cell = 0;
     int32_t ticks_min = INT32_MAX;
     if (const unsigned empty_cells = match_cells(cells.data(), 0); empty_cells != 0) {
-      if (cells[std::countr_zero(empty_cells)].compare_exchange_strong(victim_cell, cell)) return true;
+      if (try_replace_cell(cells[std::countr_zero(empty_cells)], 0, cell)) return true;
     }
     for (std::atomic<uint64_t>& candidate : cells) {
       const uint64_t stored = candidate.load(std::memory_order_relaxed);
@@ -112,7 +119,7 @@ bool AddressIndex::try_store_cell(size_t bucket_index, uint64_t cell, int32_t ke
       ticks_min = ticks;
     }
     if (victim == nullptr) return false;
-    if (victim->compare_exchange_strong(victim_cell, cell)) return true;
+    if (try_replace_cell(*victim, victim_cell, cell)) return true;
   }
 }
 
@@ -120,11 +127,11 @@ bool AddressIndex::try_update_cell(size_t bucket_index, uint64_t cell) {
   auto& cells = buckets_[bucket_index].cells;
   for (unsigned matches = match_cells(cells.data(), cell); matches != 0; matches &= matches - 1) {
     std::atomic<uint64_t>& candidate = cells[std::countr_zero(matches)];
-    uint64_t stored = candidate.load(std::memory_order_relaxed);
+    const uint64_t stored = candidate.load(std::memory_order_relaxed);
     if (get_fingerprint(stored ^ cell) != 0) continue;
     const int32_t added_ticks = get_ticks_to_expiry(cell) - get_ticks_to_expiry(stored);
     if (added_ticks <= 0 && get_level(cell) <= get_level(stored) && get_timeout_class(cell ^ stored) == 0) return true;
-    if (added_ticks >= 0 && get_level(cell) >= get_level(stored) && candidate.compare_exchange_strong(stored, cell)) {
+    if (added_ticks >= 0 && get_level(cell) >= get_level(stored) && try_replace_cell(candidate, stored, cell)) {
       return true;
     }
   }
@@ -142,10 +149,10 @@ void AddressIndex::insert_cell(size_t home_index, uint64_t cell) {
     for (const size_t bucket_index : {home_index, other_index}) {
       if (try_store_cell(bucket_index, cell, kept_ticks_min)) return;
       for (std::atomic<uint64_t>& candidate : buckets_[bucket_index].cells) {
-        uint64_t moved = candidate.load(std::memory_order_relaxed);
+        const uint64_t moved = candidate.load(std::memory_order_relaxed);
         if (!try_store_cell(get_other_index(bucket_index, moved), moved, kept_ticks_min)) continue;
         ++move_count_;
-        if (candidate.compare_exchange_strong(moved, cell)) return;
+        if (try_replace_cell(candidate, moved, cell)) return;
       }
     }
   }

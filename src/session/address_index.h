@@ -45,6 +45,8 @@ class AddressIndex {
   void set_offload(Offload offload) { offload_ = std::move(offload); }
   /// A second thread may call this beside the writer.
   void apply_updates(std::span<const Update> updates);
+  /// That thread calls this after its last update, so that the writer needs no more compare-and-swap.
+  void end_concurrent_updates() { has_second_writer_.store(false, std::memory_order_release); }
 
   [[gnu::always_inline]] uint64_t hash_pair(const Address& remote, const Address& server) const {
     if (server.is_ipv4()) return hash_(remote.low, server.low);
@@ -97,10 +99,13 @@ class AddressIndex {
   /// Replaces the bucket's oldest cell but no pair with `kept_ticks_min` or more to its expiry. Returns false if there
   /// is none.
   bool try_store_cell(size_t bucket_index, uint64_t cell, int32_t kept_ticks_min = 0);
+  /// Stores `cell` in `target`, if that holds `expected`.
+  bool try_replace_cell(std::atomic<uint64_t>& target, uint64_t expected, uint64_t cell) const;
   void insert_cell(size_t home_index, uint64_t cell);
 
   KeyedHash hash_;
   bool has_pairs_only_;
+  std::atomic<bool> has_second_writer_ = true;
   HugeArray<Bucket> buckets_;
   std::array<std::atomic<uint32_t>, kTimeoutClassCount> horizons_{};
   /// Rises between the copy of a cell to its other bucket and its removal, so that a reader can repeat its look-up.

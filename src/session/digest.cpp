@@ -4,6 +4,8 @@
 #include <bit>
 #include <utility>
 
+#include "session/value_codec.h"
+
 namespace seawall {
 
 void LiveDigest::TickRing::grow(size_t size_min) {
@@ -29,6 +31,21 @@ void LiveDigest::merge(const LiveDigest& other) {
       add_sum(ring.at(tick), terms[tick.value & (terms.size() - 1)]);
     }
   }
+}
+
+void LiveDigest::encode(ByteWriter& writer) const {
+  writer.write(total_);
+  for (const TickRing& ring : rings_) {
+    writer.write(ring.horizon);
+    write_values(writer, ring.sums);
+  }
+}
+
+LiveDigest LiveDigest::decode(ByteReader& reader) {
+  LiveDigest digest;
+  digest.total_ = reader.read<Sum>();
+  for (TickRing& ring : digest.rings_) ring = {reader.read<Tick>(), read_values<Sum>(reader)};
+  return digest;
 }
 
 void LiveDigest::set_horizons(const ExpiryClock& clock) {

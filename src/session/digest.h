@@ -5,6 +5,8 @@
 #include <numeric>
 #include <vector>
 
+#include "base/bytes.h"
+#include "base/prefetch.h"
 #include "session/slot.h"
 
 namespace seawall {
@@ -27,10 +29,17 @@ class LiveDigest {
   /// `state` must be live.
   void add(uint64_t key_hash, SlotState state) { accumulate(state, compute_digest_term(key_hash, state), 1); }
   void remove(uint64_t key_hash, SlotState state) { accumulate(state, -compute_digest_term(key_hash, state), -1U); }
+  /// A timeout of hours has a ring of megabytes.
+  void prefetch_sum(SlotState state) const {
+    const std::vector<Sum>& sums = rings_[state.get_timeout_class()].sums;
+    if (!sums.empty()) prefetch_memory(&sums[state.get_ticks_after({}) & (sums.size() - 1)]);
+  }
   /// Subtracts what `clock` expires. A horizon may move backwards only while the digest is empty.
   void set_horizons(const ExpiryClock& clock);
   /// Adds the entries of `other`, which has the same horizons.
   void merge(const LiveDigest& other);
+  void encode(ByteWriter& writer) const;
+  static LiveDigest decode(ByteReader& reader);
   const Sum& get_total() const { return total_; }
   uint64_t count_entries() const { return std::reduce(total_.counts.begin(), total_.counts.end(), uint64_t{0}); }
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/prefetch.h"
+#include "session/value_codec.h"
 
 namespace seawall {
 
@@ -51,6 +52,33 @@ void ServerCounter::merge(ServerCounter& other) {
       for (const PortCounts& added : cell.ports) apply_change({cell.server, added, hash_server(cell.server)});
     }
   }
+}
+
+void ServerCounter::encode(ByteWriter& writer) {
+  apply_changes();
+  for (const Shard& shard : shards_) {
+    writer.write_count(std::ranges::count(shard.cells, true, &Cell::is_used));
+    for (const Cell& cell : shard.cells) {
+      if (!cell.is_used) continue;
+      writer.write(cell.server);
+      write_values(writer, cell.ports);
+    }
+  }
+}
+
+ServerCounter ServerCounter::decode(ByteReader& reader) {
+  ServerCounter counter;
+  for (Shard& shard : counter.shards_) {
+    const size_t server_count = reader.read_count();
+    shard.reserve_cells(server_count);
+    for (size_t index = 0; index < server_count; ++index) {
+      const auto server = reader.read<Address>();
+      for (const PortCounts& counts : read_values<PortCounts>(reader)) {
+        counter.apply_change({server, counts, hash_server(server)});
+      }
+    }
+  }
+  return counter;
 }
 
 void ServerCounter::apply_changes() {

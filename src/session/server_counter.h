@@ -32,6 +32,8 @@ class ServerCounter {
     if (changes_.size() == kBatchSize) apply_changes();
   }
   void merge(ServerCounter& other);
+  void encode(ByteWriter& writer);
+  static ServerCounter decode(ByteReader& reader);
   std::span<const PortCounts> get_counts(const Address& server);
 
  private:

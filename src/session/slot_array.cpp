@@ -57,13 +57,18 @@ void SlotArray::clear() {
   used_ipv6_count_ = 0;
 }
 
-void SlotArray::restore_ipv6_allocation(const std::vector<bool>& is_index_used) {
-  used_ipv6_count_ = is_index_used.size();
+void SlotArray::restore_ipv6_allocation(const Ipv6Allocation& allocation) {
+  used_ipv6_count_ = allocation.used_count;
   reserve_ipv6_records();
   ipv6_index_max_ = committed_ipv6_count_ - 1;
-  for (uint32_t index = 0; index < is_index_used.size(); ++index) {
-    if (!is_index_used[index]) free_ipv6_indexes_.push_back(index);
-  }
+  free_ipv6_indexes_.assign(allocation.free_indexes.begin(), allocation.free_indexes.end());
+}
+
+std::array<ByteView, 3> SlotArray::list_memory_ranges(size_t ipv6_count) const {
+  const auto get_bytes = [](const auto& array, size_t count) {
+    return ByteView(reinterpret_cast<const uint8_t*>(array.data()), std::min(count, array.size()) * sizeof(array[0]));
+  };
+  return {get_bytes(buckets_, SIZE_MAX), get_bytes(overflow_counts_, SIZE_MAX), get_bytes(ipv6_addresses_, ipv6_count)};
 }
 
 uint32_t SlotArray::store_ipv6_addresses(PackedEntry::AddressWords addresses) {

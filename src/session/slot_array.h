@@ -8,6 +8,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/huge_array.h"
 #include "base/prefetch.h"
 #include "session/slot.h"
@@ -150,8 +151,17 @@ class SlotArray {
   void clear();
   /// Lets read() follow any IPv6 index of adopted memory, until restore_ipv6_allocation.
   void expose_all_ipv6_records() { ipv6_index_max_.store(ipv6_addresses_.size() - 1, std::memory_order_relaxed); }
-  /// Rebuilds the free list of adopted memory.
-  void restore_ipv6_allocation(const std::vector<bool>& is_index_used);
+
+  struct Ipv6Allocation {
+    uint32_t used_count = 0;             ///< No record from this index on has been used.
+    std::vector<uint32_t> free_indexes;  ///< Those below it.
+  };
+  Ipv6Allocation get_ipv6_allocation() const {
+    return {used_ipv6_count_, {free_ipv6_indexes_.begin(), free_ipv6_indexes_.end()}};
+  }
+  void restore_ipv6_allocation(const Ipv6Allocation& allocation);
+  /// Returns the memory of all entries, if only the first `ipv6_count` IPv6 records are in use.
+  std::array<ByteView, 3> list_memory_ranges(size_t ipv6_count) const;
 
  private:
   struct alignas(64) Bucket {

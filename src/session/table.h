@@ -163,6 +163,10 @@ class SessionTable {
   /// Without `expected_digest` the unconfirmed ones stay too, and reset_for_reload must follow.
   bool adopt_memory(const ExpiryClock& clock, std::optional<uint64_t> expected_digest,
                     const ParallelRunner& run_parallel);
+  /// Returns what adopt_memory otherwise computes from the slots, with a checksum of their memory.
+  Bytes encode_derived_state(const ParallelRunner& run_parallel);
+  /// The next adopt_memory uses `encoded` instead of its scan, if the memory has not changed since. Any bytes are safe.
+  void offer_derived_state(Bytes encoded);
   /// Returns true if an entry is outside the replicated table.
   bool has_local_entries() const;
   /// Advances the clock; expiry costs O(1) per tick. Horizons must not decrease unless the table is empty, or

@@ -1,4 +1,4 @@
-#include "session/table_implementation.h"
+#include "session/derived_state.h"
 
 namespace seawall {
 namespace {
@@ -12,8 +12,7 @@ struct Shard {
   LiveDigest digest;
   ServerCounter server_counter;
   std::vector<uint32_t> ipv6_indexes;
-  std::vector<Slot*> dirty_slots;
-  std::vector<LowPortIndex::Cell> low_port_cells;
+  std::vector<SlotIndex> special_slot_indexes;
   /// The weight of the buckets that the entries have passed, minus that of the overflow counts. All shards' sum is 0.
   uint64_t overflow_difference = 0;
   bool has_wrong_overflow_flag = false;
@@ -45,9 +44,7 @@ uint64_t scan_partition(const Implementation& table, size_t partition_index, con
     if (entry.state.is_live(clock)) shard.digest.add(key_hash, entry.state);
     if (table.options.count_servers) shard.server_counter.add(entry, 1);
     if (entry.is_ipv6()) shard.ipv6_indexes.push_back(table.slots.get_ipv6_index(slot));
-    if (entry.state.has(SlotState::kDirty | SlotState::kLocalOnly)) shard.dirty_slots.push_back(&slot);
-    const LowPortIndex::Cell cell = LowPortIndex::get_cell(entry);
-    if (cell != LowPortIndex::kHighPortCell) shard.low_port_cells.push_back(cell);
+    if (DerivedState::is_special(entry.state)) shard.special_slot_indexes.push_back(table.slots.get_slot_index(slot));
   });
   return checksum;
 }
@@ -68,15 +65,27 @@ void forget_observations(Implementation& table, const std::vector<Slot*>& dirty_
   }
 }
 
-}  // namespace
+SlotArray::Ipv6Allocation find_ipv6_allocation(const std::vector<Shard>& shards) {
+  std::vector<bool> is_index_used;
+  for (const Shard& shard : shards) {
+    for (const uint32_t index : shard.ipv6_indexes) {
+      if (index >= is_index_used.size()) is_index_used.resize(index + 1);
+      is_index_used[index] = true;
+    }
+  }
+  SlotArray::Ipv6Allocation allocation{static_cast<uint32_t>(is_index_used.size())};
+  for (uint32_t index = 0; index < allocation.used_count; ++index) {
+    if (!is_index_used[index]) allocation.free_indexes.push_back(index);
+  }
+  return allocation;
+}
 
-bool SessionTable::adopt_memory(const ExpiryClock& clock, std::optional<uint64_t> expected_digest,
-                                const ParallelRunner& run_parallel) {
-  Implementation& table = *implementation_;
-  SEAWALL_ASSERT(!table.has_replicated_entries);
+/// Returns no value if the overflow counts do not match the slots.
+std::optional<DerivedState> scan_table(const Implementation& table, const ExpiryClock& clock,
+                                       const ParallelRunner& run_parallel) {
   std::vector<Shard> shards(kShardCount);
-  std::vector<uint64_t> checksums(get_partition_count());
-  table.slots.expose_all_ipv6_records();
+  DerivedState state{.checksums = std::vector<uint64_t>(table.checksums.size())};
+  std::vector<uint64_t>& checksums = state.checksums;
   run_parallel(kShardCount, [&](size_t shard_index) {
     Shard shard;  // A local, so that neighbouring shards share no cache line.
     shard.digest.set_horizons(clock);
@@ -87,34 +96,49 @@ bool SessionTable::adopt_memory(const ExpiryClock& clock, std::optional<uint64_t
     }
     shards[shard_index] = std::move(shard);
   });
-  uint64_t digest = 0;
   uint64_t overflow_difference = 0;
-  for (const Shard& shard : shards) {
-    digest += shard.digest.get_total().digest;
+  state.digest.set_horizons(clock);
+  for (Shard& shard : shards) {
     overflow_difference += shard.overflow_difference;
+    state.digest.merge(shard.digest);
+    state.server_counter.merge(shard.server_counter);
+    std::ranges::copy(shard.special_slot_indexes, std::back_inserter(state.special_slot_indexes));
   }
-  if (digest != expected_digest.value_or(digest) || overflow_difference != 0 ||
-      std::ranges::any_of(shards, &Shard::has_wrong_overflow_flag)) {
+  if (overflow_difference != 0 || std::ranges::any_of(shards, &Shard::has_wrong_overflow_flag)) return std::nullopt;
+  state.ipv6_allocation = find_ipv6_allocation(shards);
+  return state;
+}
+
+}  // namespace
+
+bool SessionTable::adopt_memory(const ExpiryClock& clock, std::optional<uint64_t> expected_digest,
+                                const ParallelRunner& run_parallel) {
+  Implementation& table = *implementation_;
+  SEAWALL_ASSERT(!table.has_replicated_entries);
+  table.slots.expose_all_ipv6_records();
+  const Bytes offered = std::exchange(table.offered_derived_state, {});
+  std::optional<DerivedState> state = decode_derived_state(table, clock, offered, run_parallel);
+  if (!state || state->digest.get_total().digest != expected_digest) state = scan_table(table, clock, run_parallel);
+  if (!state || (expected_digest && state->digest.get_total().digest != *expected_digest)) {
     table.slots.restore_ipv6_allocation({});
     return false;
   }
 
   table.publish_clock(clock);
-  table.checksums = std::move(checksums);
+  table.checksums = std::move(state->checksums);
+  table.digest = std::move(state->digest);
+  table.server_counter = std::move(state->server_counter);
+  table.scan_partition_index = state->scan_partition_index;
   table.has_replicated_entries = true;
-  std::vector<bool> is_ipv6_index_used;
-  for (Shard& shard : shards) {
-    table.digest.merge(shard.digest);
-    table.server_counter.merge(shard.server_counter);
-    for (const LowPortIndex::Cell cell : shard.low_port_cells) table.low_ports.add_entry(cell);
-    for (const uint32_t index : shard.ipv6_indexes) {
-      if (index >= is_ipv6_index_used.size()) is_ipv6_index_used.resize(index + 1);
-      is_ipv6_index_used[index] = true;
-    }
+  table.slots.restore_ipv6_allocation(state->ipv6_allocation);
+  std::vector<Slot*> dirty_slots;
+  for (const SlotIndex index : state->special_slot_indexes) {
+    Slot& slot = table.slots.get_slot(index);
+    const PackedEntry entry = table.slots.read(slot);
+    table.low_ports.add_entry(LowPortIndex::get_cell(entry));
+    if (entry.state.has(SlotState::kDirty | SlotState::kLocalOnly)) dirty_slots.push_back(&slot);
   }
-  table.slots.restore_ipv6_allocation(is_ipv6_index_used);
-  for (const Shard& shard : shards)
-    forget_observations(table, shard.dirty_slots, /*keeps_unconfirmed=*/!expected_digest);
+  forget_observations(table, dirty_slots, /*keeps_unconfirmed=*/!expected_digest);
   return true;
 }
 

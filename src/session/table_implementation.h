@@ -142,6 +142,7 @@ class SessionTable::Implementation {
   std::vector<Slot*> expired_slots;
   size_t scan_partition_index = 0;
   uint64_t dropped_count = 0;
+  Bytes offered_derived_state;
   /// Whether a slot may hold a replicated entry, live or expired.
   bool has_replicated_entries = false;
 };

@@ -128,6 +128,7 @@ class MergeBatch {
       prefetched_[index] = &table_.slots.get_slots(table_.slots.get_home_index(hashes_[index]));
     }
     for (const void* address : std::span(prefetched_).first(count)) prefetch_memory(address);
+    for (const uint64_t bits : std::span(states_).first(count)) table_.digest.prefetch_sum({bits});
   }
 
   /// Guesses whether the entries are part of a snapshot.

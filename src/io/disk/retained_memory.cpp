@@ -11,6 +11,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "base/huge_array.h"
 #include "io/clock.h"
@@ -50,6 +51,14 @@ void require_tmpfs_space(int file, const std::filesystem::path& path, size_t siz
   }
 }
 
+Bytes read_trailer(int file, size_t offset) {
+  // A much larger file is that of another layout.
+  const off_t size = lseek(file, 0, SEEK_END) - static_cast<off_t>(offset);
+  Bytes trailer(size > 0 && std::cmp_less(size, offset / 4) ? size : 0);
+  trailer.resize(std::max<ssize_t>(pread(file, trailer.data(), trailer.size(), static_cast<off_t>(offset)), 0));
+  return trailer;
+}
+
 }  // namespace
 
 struct RetainedMemory::Header {
@@ -65,6 +74,7 @@ RetainedMemory::RetainedMemory(const std::filesystem::path& path, uint64_t layou
   if (flock(file_.get(), LOCK_EX | LOCK_NB) != 0) throw_system_error("another process uses {}", path.string());
   const size_t size = round_to_huge_pages(size_max) + kOverheadSize;
   require_tmpfs_space(file_.get(), path, size);
+  trailer_ = read_trailer(file_.get(), size);
   if (ftruncate(file_.get(), static_cast<off_t>(size)) != 0) throw_system_error("cannot resize {}", path.string());
   // A huge page needs an address that is aligned like its file offset.
   void* reserved = mmap(nullptr, size + kHugePageSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
@@ -140,6 +150,10 @@ void RetainedMemory::store_checkpoint(ByteView checkpoint) {
   std::ranges::copy(checkpoint, header_->checkpoint.begin());
   // With private pages the file lacks a part of what the checkpoint describes.
   header_->checksum = has_private_pages_ ? ~compute_checksum(*header_) : compute_checksum(*header_);
+}
+
+void RetainedMemory::store_trailer(ByteView trailer) const {
+  std::ignore = pwrite(file_.get(), trailer.data(), trailer.size(), static_cast<off_t>(mapping_.size()));
 }
 
 void RetainedMemory::erase() {

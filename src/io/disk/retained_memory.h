@@ -39,6 +39,10 @@ class RetainedMemory {
   Instant get_checkpoint_time() const;
   /// Makes no system call. One thread calls it.
   void store_checkpoint(ByteView checkpoint);
+  /// Stores bytes after the arrays, for the next process only. A full tmpfs may truncate them.
+  void store_trailer(ByteView trailer) const;
+  /// Returns what the previous process has stored, if anything.
+  Bytes take_trailer() { return std::move(trailer_); }
   /// Sets everything to zero. What is committed stays so.
   void erase();
 
@@ -53,6 +57,7 @@ class RetainedMemory {
   std::span<uint8_t> mapping_;  ///< The address range that is reserved for the file.
   size_t allocated_size_ = 0;
   Header* header_ = nullptr;
+  Bytes trailer_;
   std::vector<uint8_t> is_committed_;  ///< By huge page.
   std::atomic<bool> has_private_pages_ = false;
 };

@@ -12,7 +12,9 @@ constexpr std::chrono::milliseconds kIdleTimeout{10};
 }  // namespace
 
 IndexBuilder::IndexBuilder(AddressIndex& index)
-    : index_(index), queue_(kQueueCapacity), thread_([this](const std::stop_token& token) { run_loop(token); }) {}
+    : index_(index), queue_(kQueueCapacity), thread_([this](const std::stop_token& token) { run_loop(token); }) {
+  if (list_allowed_cores().size() == 1) finish();
+}
 
 size_t IndexBuilder::queue_updates(std::span<const AddressIndex::Update> updates) {
   if (stop_token_.stop_requested()) return 0;
@@ -35,6 +37,7 @@ void IndexBuilder::run_loop(const std::stop_token& stop_token) {
       index_.apply_updates(std::span(updates).first(count));
     }
   }
+  index_.end_concurrent_updates();
 }
 
 }  // namespace seawall

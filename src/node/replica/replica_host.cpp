@@ -104,7 +104,8 @@ void ReplicaHost::load_table() {
   commit_table_memory();
   RetainedMemory* memory = state_.get_retained_memory();
   const std::filesystem::path data_directory = state_.get_directory().get_data_directory(state_.get_node().name);
-  if (memory != nullptr && try_warm_start(*memory, *replica_, read_cold_start_time(data_directory))) return;
+  if (memory != nullptr && try_warm_start(*memory, state_.get_table(), *replica_, read_cold_start_time(data_directory)))
+    return;
   start_reserver_thread();
   if (!state_.get_node().is_voter) return;
   write_cold_start_time(data_directory, read_clock());
@@ -218,6 +219,9 @@ void ReplicaHost::run_loop(const std::stop_token& stop_token) {
   }
   has_flush_failed_ = !flush_disk_image();
   if (has_flush_failed_) disk_.report_problem("the table could not be saved, so the image lacks the newest sessions");
+  if (const RetainedMemory* memory = state_.get_retained_memory(); memory != nullptr && has_served_) {
+    prepare_warm_start(*memory, state_.get_table(), replica_->get_status(read_clock()));
+  }
 }
 
 bool ReplicaHost::flush_disk_image() {

@@ -7,7 +7,8 @@
 
 namespace seawall {
 
-bool try_warm_start(RetainedMemory& memory, replication::Replica& replica, Instant cold_start_time) {
+bool try_warm_start(RetainedMemory& memory, SessionTable& table, replication::Replica& replica,
+                    Instant cold_start_time) {
   const std::optional<Bytes> checkpoint = memory.load_checkpoint();
   if (!checkpoint) return false;
   if (memory.get_checkpoint_time() < cold_start_time) {
@@ -16,6 +17,7 @@ bool try_warm_start(RetainedMemory& memory, replication::Replica& replica, Insta
     return false;
   }
   const Instant start = read_clock();
+  table.offer_derived_state(memory.take_trailer());
   if (!replica.restore_checkpoint(*checkpoint, run_in_parallel)) {
     spdlog::info("cold start: the retained table does not match its checkpoint, as after a crash during a change");
     memory.erase();
@@ -26,6 +28,11 @@ bool try_warm_start(RetainedMemory& memory, replication::Replica& replica, Insta
   spdlog::info("warm start: {} sessions at {}, checked in {} ms", status.counts.total, format_version(status.version),
                (now - start) / std::chrono::milliseconds{1});
   return true;
+}
+
+void prepare_warm_start(const RetainedMemory& memory, SessionTable& table, const replication::Status& status) {
+  // A repair can remove entries without changing the digest, which only a scan would notice.
+  if (status.counters.digest_mismatches == 0) memory.store_trailer(table.encode_derived_state(run_in_parallel));
 }
 
 }  // namespace seawall

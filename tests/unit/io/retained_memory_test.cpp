@@ -30,6 +30,15 @@ TEST_F(RetainedMemoryTest, KeepsItsContentWithACheckpoint) {
   EXPECT_EQ(memory_->load_checkpoint(), (Bytes{1, 2, 3}));
 }
 
+TEST_F(RetainedMemoryTest, KeepsATrailerForOneProcess) {
+  reopen_memory();
+  memory_->store_trailer(Bytes{4, 5});
+  reopen_memory();
+  EXPECT_EQ(memory_->take_trailer(), (Bytes{4, 5}));
+  reopen_memory();
+  EXPECT_TRUE(memory_->take_trailer().empty());
+}
+
 TEST_F(RetainedMemoryTest, IsZeroWithoutACheckpoint) {
   reopen_memory() = 7;
   EXPECT_EQ(reopen_memory(), 0);

@@ -54,8 +54,9 @@ class TableAdoptionTest : public testing::Test {
     }));
   }
 
-  bool adopt_table() {
+  bool adopt_table(Bytes derived_state = {}) {
     restart_table();
+    table_->offer_derived_state(std::move(derived_state));
     return table_->adopt_memory(reference_.get_clock(), reference_.get_digest(), run_in_reverse);
   }
 
@@ -140,6 +141,51 @@ TEST_F(TableAdoptionTest, OnlyUnexpiredExtraSessionsStayDirty) {
   EXPECT_EQ(slot_indexes.size(), extra_count);
   table_->drop_unreplicated(slot_indexes);
   EXPECT_FALSE(table_->has_local_entries());
+  expect_equal_tables();
+}
+
+TEST_F(TableAdoptionTest, ATableWithItsDerivedStateContinuesLikeOneThatNeverStopped) {
+  for (uint32_t index = 0; index < kEntryCount; index += 7) table_->mark_dirty(make_entry(index));
+  ASSERT_TRUE(adopt_table(table_->encode_derived_state(run_in_reverse)));
+  merge_entries(kEntryCount, 2 * kEntryCount);
+  for (const uint32_t horizon : {111, 130, 160}) {
+    set_clocks(horizon);
+    expect_equal_tables();
+  }
+}
+
+TEST_F(TableAdoptionTest, DerivedStateKeepsExtraSessionsAndThoseFromLowPorts) {
+  SessionEntry entry = make_entry(kEntryCount + 49);
+  entry.key.remote_port = 53;
+  for (SessionTable* table : {table_.get(), &reference_}) table->merge({&entry, 1}, true);
+  table_->mark_dirty(make_entry(kEntryCount + 48));
+  ASSERT_TRUE(adopt_table(table_->encode_derived_state(run_in_reverse)));
+  SessionHit hit;
+  table_->observe({&entry.key, 1}, {}, {&hit, 1});
+  EXPECT_TRUE(hit);
+  EXPECT_TRUE(table_->has_local_entries());
+  EXPECT_TRUE(table_->find(make_test_key(kEntryCount + 48)).value().is_dirty);
+}
+
+TEST_F(TableAdoptionTest, DerivedStateLeavesEarlierDamageToTheBackgroundScan) {
+  for (size_t offset = 15; offset < 2048; offset += 16) arrays_[0][offset] ^= 1;  // In each slot's address word.
+  ASSERT_TRUE(adopt_table(table_->encode_derived_state(run_in_reverse)));
+  EXPECT_FALSE(table_->verify_partition(0));
+}
+
+TEST_F(TableAdoptionTest, DerivedStateHidesNoLaterDamage) {
+  Bytes derived_state = table_->encode_derived_state(run_in_reverse);
+  for (size_t offset = 15; offset < 2048; offset += 16) arrays_[0][offset] ^= 1;
+  EXPECT_FALSE(adopt_table(std::move(derived_state)));
+}
+
+TEST_F(TableAdoptionTest, OutdatedOrDamagedDerivedStateIsIgnored) {
+  const Bytes outdated_state = table_->encode_derived_state(run_in_reverse);
+  merge_entries(kEntryCount, kEntryCount + 100);
+  ASSERT_TRUE(adopt_table(outdated_state));
+  Bytes damaged_state = table_->encode_derived_state(run_in_reverse);
+  damaged_state[30] ^= 1;
+  ASSERT_TRUE(adopt_table(damaged_state));
   expect_equal_tables();
 }
 

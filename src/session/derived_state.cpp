@@ -1,0 +1,81 @@
+#include "session/derived_state.h"
+
+#include <numeric>
+
+#include "session/value_codec.h"
+
+namespace seawall {
+namespace {
+
+using Implementation = SessionTable::Implementation;
+
+/// Covers the encoding, and the meaning of everything in it.
+constexpr uint64_t kFormatVersion = 1;
+constexpr size_t kTaskCount = 16;
+
+uint64_t compute_memory_checksum(const Implementation& table, size_t ipv6_count, const ParallelRunner& run_parallel) {
+  std::array<uint64_t, kTaskCount> checksums{};
+  run_parallel(kTaskCount, [&](size_t index) {
+    for (const ByteView range : table.slots.list_memory_ranges(ipv6_count)) {
+      const size_t begin = index * range.size() / kTaskCount;
+      const size_t size = (index + 1) * range.size() / kTaskCount - begin;
+      checksums[index] = table.hash(checksums[index], XXH3_64bits(range.data() + begin, size));
+    }
+  });
+  return table.hash(checksums);
+}
+
+/// Names everything but the memory on which a DerivedState depends.
+uint64_t compute_format_id(const Implementation& table, const ExpiryClock& clock) {
+  return table.hash(std::array<uint64_t, 4>{kFormatVersion, table.hash(clock), table.checksums.size(),
+                                            table.options.count_servers ? 1U : 0U});
+}
+
+std::vector<SlotIndex> list_special_slots(const SlotArray& slots) {
+  std::vector<SlotIndex> slot_indexes;
+  for (const Slot& slot : std::span(slots.get_slots(0).data(), slots.get_bucket_count() * SlotArray::kSlotsPerBucket)) {
+    if (DerivedState::is_special(slot.load_state())) slot_indexes.push_back(slots.get_slot_index(slot));
+  }
+  return slot_indexes;
+}
+
+}  // namespace
+
+Bytes SessionTable::encode_derived_state(const ParallelRunner& run_parallel) {
+  Implementation& table = *implementation_;
+  const SlotArray::Ipv6Allocation allocation = table.slots.get_ipv6_allocation();
+  Bytes encoded;
+  ByteWriter writer(encoded);
+  writer.write(compute_format_id(table, table.clock));
+  writer.write(allocation.used_count);
+  writer.write(compute_memory_checksum(table, allocation.used_count, run_parallel));
+  write_values(writer, table.checksums);
+  table.digest.encode(writer);
+  table.server_counter.encode(writer);
+  write_values(writer, allocation.free_indexes);
+  write_values(writer, list_special_slots(table.slots));
+  writer.write(uint64_t{table.scan_partition_index});
+  writer.write(table.hash.hash_bytes(encoded));
+  return encoded;
+}
+
+void SessionTable::offer_derived_state(Bytes encoded) { implementation_->offered_derived_state = std::move(encoded); }
+
+std::optional<DerivedState> decode_derived_state(const Implementation& table, const ExpiryClock& clock,
+                                                 ByteView encoded, const ParallelRunner& run_parallel) {
+  if (encoded.size() < 2 * sizeof(uint64_t)) return std::nullopt;
+  const ByteView content = encoded.first(encoded.size() - sizeof(uint64_t));
+  ByteReader reader(content);
+  if (ByteReader(encoded.last(sizeof(uint64_t))).read<uint64_t>() != table.hash.hash_bytes(content) ||
+      reader.read<uint64_t>() != compute_format_id(table, clock)) {
+    return std::nullopt;
+  }
+  const auto ipv6_count = reader.read<uint32_t>();
+  if (reader.read<uint64_t>() != compute_memory_checksum(table, ipv6_count, run_parallel)) return std::nullopt;
+  // A braced list is evaluated from left to right.
+  return DerivedState{read_values<uint64_t>(reader),  LiveDigest::decode(reader),
+                      ServerCounter::decode(reader),  {ipv6_count, read_values<uint32_t>(reader)},
+                      read_values<SlotIndex>(reader), reader.read<uint64_t>()};
+}
+
+}  // namespace seawall
