@@ -31,7 +31,7 @@ SessionTable::Implementation::Implementation(const TableOptions& table_options)
       partition_shift(std::countr_zero(buckets_per_partition)),
       slots(compute_bucket_count(options.max_sessions), options.allocator, options.committer),
       dirty_buckets(slots.get_bucket_count()),
-      marked_hit_periods(slots.get_bucket_count() * SlotArray::kSlotsPerBucket),
+      hit_dates(slots.get_bucket_count() * SlotArray::kSlotsPerBucket),
       checksums((slots.get_bucket_count() + buckets_per_partition - 1) / buckets_per_partition),
       local_counts(checksums.size()) {}
 

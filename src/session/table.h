@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bitset>
 #include <functional>
 #include <memory>
@@ -11,12 +12,21 @@
 #include "base/error.h"
 #include "base/huge_array.h"
 #include "base/keyed_hash.h"
+#include "base/time.h"
 #include "session/entry.h"
 
 namespace seawall {
 
 class AddressIndex;
 struct HashedKey;
+
+/// Dates a hit, in whole seconds of the node's clock. 0 means "never".
+using HitSecond = uint32_t;
+
+/// Returns the first second that begins after `instant`.
+constexpr HitSecond to_hit_second(Instant instant) {
+  return static_cast<HitSecond>(std::max<int64_t>(instant.time_since_epoch() / std::chrono::seconds(1), 0) + 1);
+}
 
 /// How a packet worker records the hits that it observes.
 struct ObserverMode {
@@ -25,9 +35,11 @@ struct ObserverMode {
   /// Every hit sets the dirty bit: the node has not been a current member within the last second.
   bool mark_all = false;
   /// One bit for each timeout class whose timeout has passed since the packets arrived. Their hits set the dirty bit,
-  /// but store no hit period: they refresh a live session, and restore none that the cluster has expired.
+  /// but are not dated: they refresh a live session, and restore none that the cluster has expired.
   uint8_t outdated_classes = 0;
   static_assert(kTimeoutClassCount <= 8);
+  /// Dates the hits of `mark_all`. The packets arrived before it, however long a pause delays their look-up.
+  HitSecond second = 1;
 };
 
 /// The result of a look-up. It converts to true if the session is live, dirty or unconfirmed.
@@ -48,9 +60,6 @@ struct StoredSession {
 
 /// The position of an entry in one table. It does not change while the entry is live or dirty.
 using SlotIndex = uint32_t;
-
-/// Dates a hit. The number wraps, which can only make an old hit seem recent.
-using HitPeriod = uint16_t;
 
 struct SessionCounts {
   uint64_t total = 0;
@@ -147,8 +156,9 @@ class SessionTable {
   /// Appends the live entries of a partition, and with `include_dirty` the other dirty ones, as encode_entries does.
   void encode_partition(size_t partition_index, Bytes& output, bool include_dirty = false) const;
   /// Appends a partition's dirty entries that are neither replicated, expired nor corrupted. Only the writer may call
-  /// it.
-  void encode_extra_entries(size_t partition_index, Bytes& output) const;
+  /// it. Returns the number of slots that it has read: only those of such entries, unless they have changed since the
+  /// last call.
+  size_t encode_extra_entries(size_t partition_index, Bytes& output);
   /// Commits the memory that does not grow with use. Safe beside any other call.
   void prefault_memory() const;
   /// Commits memory for the next 65,536 IPv6 sessions or more, which the writer would otherwise have to wait for.
@@ -195,14 +205,12 @@ class SessionTable {
   /// After reset_for_reload and before any merge: adds `entry` as an unconfirmed one, or raises the active_until of the
   /// stored entry to its own. It is dropped if no slot is free.
   void add_unconfirmed(const SessionEntry& entry);
-  /// Returns true if a look-up with ObserverMode::mark_all has had a hit since the last call.
-  bool take_marked_hit();
-  /// Such a hit also stores the number of the current hit period for its entry. This starts the next period.
-  void advance_hit_period();
-  /// Takes back slots from take_dirty: removes the expired entries of `timeout_classes` that had no marked hit in their
-  /// class's last `recent_period_counts` hit periods, and queues the other dirty ones for take_dirty again.
+  /// Returns true if a look-up with ObserverMode::mark_all has ever had a hit.
+  bool has_marked_hit() const;
+  /// Takes back slots from take_dirty: removes the expired entries of `timeout_classes` whose last marked hit is dated
+  /// before their class's element of `recent_seconds`, and queues the other dirty ones for take_dirty again.
   void remove_expired_dirty(std::span<const SlotIndex> slot_indexes, std::bitset<kTimeoutClassCount> timeout_classes,
-                            const std::array<size_t, kTimeoutClassCount>& recent_period_counts);
+                            const std::array<HitSecond, kTimeoutClassCount>& recent_seconds);
   /// Drops the entries in these slots that are dirty and not live.
   void drop_unreplicated(std::span<const SlotIndex> slot_indexes);
   /// Drops a partition's entries that are not live, dirty ones last, as far as its share of `session_count` live ones

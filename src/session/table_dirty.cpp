@@ -76,21 +76,18 @@ void SessionTable::encode_uncovered(std::vector<SlotIndex>& slot_indexes, int32_
   entries.resize(position - entries.data());
 }
 
-bool SessionTable::take_marked_hit() { return implementation_->has_marked_hit.exchange(false); }
-
-void SessionTable::advance_hit_period() { ++implementation_->hit_period; }
+bool SessionTable::has_marked_hit() const { return implementation_->hit_dates.has_any_hit(); }
 
 void SessionTable::remove_expired_dirty(std::span<const SlotIndex> slot_indexes,
                                         std::bitset<kTimeoutClassCount> timeout_classes,
-                                        const std::array<size_t, kTimeoutClassCount>& recent_period_counts) {
+                                        const std::array<HitSecond, kTimeoutClassCount>& recent_seconds) {
   Implementation& table = *implementation_;
   for (const SlotIndex index : slot_indexes) {
     Slot& slot = table.slots.get_slot(index);
     PackedEntry entry = table.slots.read(slot);
     if (!entry.state.has(SlotState::kDirty)) continue;
     const uint8_t timeout_class = entry.state.get_timeout_class();
-    const auto hit_age = static_cast<HitPeriod>(table.hit_period - table.marked_hit_periods[index]);
-    if (timeout_classes[timeout_class] && hit_age >= recent_period_counts[timeout_class] &&
+    if (timeout_classes[timeout_class] && table.hit_dates.get_second(index) < recent_seconds[timeout_class] &&
         entry.state.is_expired(table.clock) && table.find(entry).slot == &slot) {
       entry.state.bits = slot.state &= ~SlotState::kDirty;
       table.try_reclaim(slot, entry, entry.hash_key(table.hash));
@@ -98,6 +95,29 @@ void SessionTable::remove_expired_dirty(std::span<const SlotIndex> slot_indexes,
       table.set_dirty_bit(slot);
     }
   }
+}
+
+size_t SessionTable::encode_extra_entries(size_t partition_index, Bytes& output) {
+  Implementation& table = *implementation_;
+  const auto is_local = [](const Slot* slot) { return slot->load_state().has(SlotState::kLocalOnly); };
+  std::vector<Slot*>& local_slots = table.local_slots[partition_index];
+  const size_t local_count = table.local_counts[partition_index];
+  size_t slot_count = local_slots.size();
+  if (local_slots.size() != local_count || !std::ranges::all_of(local_slots, is_local)) {
+    local_slots = std::vector<Slot*>();
+    table.visit_entries(partition_index, [&](Slot& slot, const PackedEntry& entry) {
+      if (entry.state.has(SlotState::kLocalOnly)) local_slots.push_back(&slot);
+    });
+    slot_count += table.buckets_per_partition * SlotArray::kSlotsPerBucket;
+  }
+  EntryAppender appender(output);
+  for (const Slot* slot : local_slots) {
+    const PackedEntry entry = table.slots.read(*slot);
+    if (entry.state.has(SlotState::kDirty) && !entry.state.is_expired(table.clock) && table.find(entry).slot == slot)
+      appender.append_entry(entry);
+  }
+  appender.flush_entries();
+  return slot_count;
 }
 
 void SessionTable::mark_dirty(const SessionEntry& entry) {

@@ -8,6 +8,7 @@
 #include "session/change_buffer.h"
 #include "session/digest.h"
 #include "session/dirty_bitmap.h"
+#include "session/hit_dates.h"
 #include "session/low_port_index.h"
 #include "session/server_counter.h"
 #include "session/slot_array.h"
@@ -120,12 +121,8 @@ class SessionTable::Implementation {
   std::array<std::atomic<uint32_t>, 1 + kTimeoutClassCount> published_clock{};
   SlotArray slots;
   DirtyBitmap dirty_buckets;
-  /// For each slot, the period of its last marked hit. The memory is committed only by such hits.
-  HugeArray<std::atomic<HitPeriod>> marked_hit_periods;
-  std::atomic<HitPeriod> hit_period = 1;
+  HitDates hit_dates;
   LowPortIndex low_ports;
-
-  alignas(64) std::atomic<bool> has_marked_hit = false;
 
   // The writer's own.
   alignas(64) ExpiryClock clock;
@@ -134,6 +131,8 @@ class SessionTable::Implementation {
   std::vector<uint64_t> checksums;
   /// Per partition, the number of entries with kLocalOnly. The checksum omits that bit, but snapshots depend on it.
   std::vector<size_t> local_counts;
+  /// Per partition, the slots of those entries when encode_extra_entries last searched for them.
+  std::vector<std::vector<Slot*>> local_slots = std::vector<std::vector<Slot*>>(local_counts.size());
   std::vector<size_t> suspect_partition_indexes;
   ServerCounter server_counter;
   CountObserver count_observer;

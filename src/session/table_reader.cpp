@@ -31,13 +31,11 @@ void visit_hashed_keys(const KeyedHash& table_hash, std::span<const SessionKey> 
   dirty_buckets.mark(slots.get_bucket_index(*match.slot));
 }
 
-[[gnu::noinline]] void store_hit_period(SessionTable::Implementation& table, const Slot& slot) {
-  std::atomic<HitPeriod>& stored = table.marked_hit_periods[table.slots.get_slot_index(slot)];
-  // A worker that is descheduled here must not overwrite the later period of another.
-  HitPeriod previous = stored;
-  for (HitPeriod period = table.hit_period; previous != period; period = table.hit_period) {
-    if (stored.compare_exchange_weak(previous, period)) return;
-  }
+[[gnu::noinline]] void record_marked_hit(SessionTable::Implementation& table, SlotArray::Match match,
+                                         const ObserverMode& mode) {
+  if ((mode.outdated_classes & (1U << match.state.get_timeout_class())) != 0)
+    return table.hit_dates.record_undated_hit(mode.second);
+  table.hit_dates.record_hit(table.slots.get_slot_index(*match.slot), mode.second);
 }
 
 /// Sets every field of `session` except its key, one by one, because a temporary would stall on store forwarding.
@@ -80,17 +78,11 @@ void SessionTable::observe_hashed(std::span<const HashedKey> keys, ObserverMode 
         const SlotState state = match.state;
         if (!Implementation::is_covered(state, clock, margin_ticks)) [[unlikely]] {
           if (!Implementation::is_visible(state, clock)) return;
-          if (mode.mark_all && (mode.outdated_classes & (1U << state.get_timeout_class())) == 0) {
-            store_hit_period(table, *match.slot);
-          }
+          if (mode.mark_all) record_marked_hit(table, match, mode);
           if (!state.has(SlotState::kDirty)) set_dirty_bit(table.slots, table.dirty_buckets, match);
         }
         hits[index] = {state.get_proof(), state.get_timeout_class()};
       });
-  if (mode.mark_all && !table.has_marked_hit &&
-      std::ranges::any_of(hits.first(keys.size()), &SessionHit::operator bool)) {
-    table.has_marked_hit = true;
-  }
 }
 
 void SessionTable::find_batch(std::span<const SessionKey> keys, std::span<StoredSession> output) const {
@@ -119,16 +111,6 @@ void SessionTable::read_partition(size_t partition_index, std::vector<StoredSess
     if (Implementation::is_visible(entry.state, clock))
       output.push_back(Implementation::to_stored_session(entry, clock));
   });
-}
-
-void SessionTable::encode_extra_entries(size_t partition_index, Bytes& output) const {
-  const Implementation& table = *implementation_;
-  EntryAppender appender(output);
-  table.visit_entries(partition_index, [&](const Slot& slot, const PackedEntry& entry) {
-    if (!entry.state.has(SlotState::kDirty) || entry.state.is_live(table.clock)) return;
-    if (!entry.state.is_expired(table.clock) && table.find(entry).slot == &slot) appender.append_entry(entry);
-  });
-  appender.flush_entries();
 }
 
 void SessionTable::encode_partition(size_t partition_index, Bytes& output, bool include_dirty) const {

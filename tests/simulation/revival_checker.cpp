@@ -16,10 +16,6 @@ void RevivalChecker::on_packet_seen(const Node& node, size_t index) {
 void RevivalChecker::on_table_sampled(const Node& node, const TableSample& previous) {
   unsampled_packets_.at(node.get_id()).reset();
   const TableSample& sample = node.get_sample();
-  for_each_index(previous.live & ~sample.visible, [&](size_t index) {
-    const Tick value = previous.values[index].active_until;
-    if (first_expiries_[index].first < value) first_expiries_[index] = {value, world_.get_time()};
-  });
   if (node.get_health() != replication::Health::kReady) return;
   for_each_index(sample.live & expired_, [&](size_t index) {
     if (sample.values[index].active_until <= expired_ticks_[index]) return;
@@ -30,21 +26,23 @@ void RevivalChecker::on_table_sampled(const Node& node, const TableSample& previ
     world_.report_finding(Finding::kRevivedSession, "node {} has session {} again; its last packet was at {} ms",
                           node.get_id(), index, to_milliseconds(registry_.get_record(index).last_packet_time));
   });
+  // A node that has caught up in this step has expired sessions long after the others.
+  if (health_change_times_.at(node.get_id()) == world_.get_time()) return;
   SessionMask unreported;
   for (const Node& peer : world_.nodes) unreported |= peer.get_sample().dirty | unsampled_packets_.at(peer.get_id());
   for_each_index(previous.live & ~sample.visible & ~unreported, [&](size_t index) {
     const SessionRecord& record = registry_.get_record(index);
     if (previous.values[index].active_until != record.highest_active_until) return;
-    // A tracker that expired the session earlier has since seen a packet, and has submitted it anew.
-    const bool is_resubmitted =
-        record.submission_time >= std::min(world_.get_time() - 120ms, first_expiries_[index].second);
+    // A tracker that expired the session a moment earlier has since seen a packet, and has submitted it anew.
+    const bool is_resubmitted = record.submission_time && world_.get_time() < *record.submission_time + 120ms;
     submission_deadlines_[index] = is_resubmitted ? *record.submission_time + kResendTime : Duration{};
     expired_[index] = true;
     expired_ticks_[index] = previous.values[index].active_until;
   });
 }
 
-void RevivalChecker::on_event(const Node& /*node*/, const replication::Event& event) {
+void RevivalChecker::on_event(const Node& node, const replication::Event& event) {
+  if (event.kind == replication::EventKind::kHealthChanged) health_change_times_.at(node.get_id()) = world_.get_time();
   if (event.kind == replication::EventKind::kViewStarted && event.value == 1) expired_.reset();
 }
 

@@ -21,8 +21,7 @@ class RevivalChecker final : public Observer {
   /// The sessions that a ready node has expired while no node had an unreported hit, and that had no packet since.
   SessionMask expired_;
   std::array<Tick, kSessionCount> expired_ticks_{};
-  /// The last value of each session that any node has expired, and when the first one did.
-  std::array<std::pair<std::optional<Tick>, Duration>, kSessionCount> first_expiries_{};
+  std::array<Duration, kNodeCapacity> health_change_times_{};
   /// Until when a submission from before the expiry may establish the session again.
   std::array<Duration, kSessionCount> submission_deadlines_{};
   /// The sessions of the packets that each node has seen since its last sample.

@@ -123,19 +123,22 @@ bool Simulation::run_until_converged(Duration timeout) {
     return world_.get_time() >= unstable_time + get_stable_duration() &&
            std::ranges::all_of(world_.nodes, runs_active_rules);
   };
-  // A documented backoff after repeated failures may outlast `timeout`, but only while all other nodes are ready.
+  // A documented backoff after repeated failures suspends `timeout`, but only while all other nodes are ready.
   const auto has_only_backoffs = [this] {
     const auto is_excused = [](const Node& node) { return is_ready_or_dead(node) || is_in_backoff(node); };
     return world_.scenario.postpones_faults && std::ranges::any_of(world_.nodes, is_in_backoff) &&
            std::ranges::all_of(world_.nodes, is_excused);
   };
-  const auto has_no_backoff = [this] { return std::ranges::none_of(world_.nodes, is_in_backoff); };
-  timeout += get_stable_duration();
-  if (!run_until([&] { return is_stable() || has_only_backoffs(); }, timeout, "convergence")) return false;
-  if (has_only_backoffs()) {
-    if (!run_until(has_no_backoff, kBackoffMax, "the end of a backoff")) return false;
+  Duration deadline = world_.get_time() + timeout + get_stable_duration();
+  for (Duration backoff_deadline = kForever; true;) {
+    const auto is_done = [&] { return is_stable() || has_only_backoffs(); };
+    if (!run_until(is_done, deadline - world_.get_time(), "convergence")) return false;
+    if (administrator_.has_restored() || !has_only_backoffs()) break;
+    const Duration start_time = world_.get_time();
+    backoff_deadline = std::min(backoff_deadline, start_time + kBackoffMax);
+    if (!run_until(std::not_fn(has_only_backoffs), backoff_deadline - start_time, "the end of a backoff")) return false;
     unstable_time = world_.get_time();
-    if (!run_until(is_stable, timeout, "convergence")) return false;
+    deadline += world_.get_time() - start_time;
   }
   return !administrator_.has_restored();
 }

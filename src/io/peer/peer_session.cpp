@@ -62,6 +62,8 @@ bool PeerSession::has_wire_version_3() const { return get_selected_protocol(tls_
 void PeerSession::configure_context(SSL_CTX* context) {
   // These callbacks imply SHA-256 in TLS 1.3. The key exchange still adds ECDHE, for forward secrecy.
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
+  // A resumed node runs two key exchanges per peer. A system's default may be P-384, which takes 12 times as long.
+  SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384:P-521");
   SSL_CTX_set_psk_client_callback(context, [](SSL* tls, const char* /*hint*/, char* identity, unsigned identity_size,
                                               unsigned char* output, unsigned output_size) {
     auto& session = *static_cast<PeerSession*>(SSL_get_app_data(tls));

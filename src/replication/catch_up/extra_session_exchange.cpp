@@ -30,7 +30,8 @@ bool contains_set_id(const ViewChain& chain, uint64_t set_id) {
 }  // namespace
 
 ExtraSessionExchange::ExtraSessionExchange(Core& core)
-    : table_(core.table),
+    : options_(core.options),
+      table_(core.table),
       environment_(core.environment),
       counters_(core.counters),
       clock_(core.clock),
@@ -42,11 +43,16 @@ ExtraSessionExchange::ExtraSessionExchange(Core& core)
 void ExtraSessionExchange::handle_request(NodeId source, const ExtraSessionRequest& request) {
   if (!store_.is_verified() || request.partition_index >= table_.get_partition_count()) return;
   Bytes entries;
-  table_.encode_extra_entries(request.partition_index, entries);
-  const bool is_last = request.partition_index + 1 == table_.get_partition_count();
+  uint64_t end_index = request.partition_index;
+  size_t slot_count = 0;
+  do {
+    slot_count += table_.encode_extra_entries(end_index++, entries);
+  } while (end_index < table_.get_partition_count() && slot_count < options_.extra_part_slot_count &&
+           entries.size() < options_.chunk_bytes);
+  const bool is_last = end_index == table_.get_partition_count();
   SetIds set_ids = local_.extra_set_ids;
   merge_set_ids(set_ids, local_.copied_set_ids);
-  outbox_.send(source, ExtraSessionPart{request, is_last, entries, std::move(set_ids)}, Channel::kBulk);
+  outbox_.send(source, ExtraSessionPart{request, is_last, entries, std::move(set_ids), end_index}, Channel::kBulk);
 }
 
 void ExtraSessionExchange::handle_part(NodeId source, const ExtraSessionPart& part) {
@@ -59,7 +65,7 @@ void ExtraSessionExchange::handle_part(NodeId source, const ExtraSessionPart& pa
     local_.copied_set_ids = {part.request.nonce};
   }
   Transfer& transfer = position->second;
-  ++transfer.request.partition_index;
+  transfer.request.partition_index = std::max(part.request.partition_index + 1, part.end_index.value_or(0));
   transfer.request_time = kNever;
   transfer.is_complete = part.is_last;
   if (transfer.is_complete) merge_set_ids(local_.extra_set_ids, transfer.set_ids);

@@ -10,7 +10,7 @@ namespace seawall::replication {
 /// Copies the sessions that a node holds outside its version to the filters, while no primary can take them.
 ///
 /// A reload keeps the sessions that its snapshot lacks as dirty entries, which are in no batch and no snapshot. A
-/// filter that is not current fetches them from each such node on its branch, one partition at a time. They are then
+/// filter that is not current fetches them from each such node on its branch, in parts of a bounded size. They are then
 /// its own extra sessions: it forwards them, offers them to other filters and resubmits them.
 ///
 /// A node names the extra sessions that a reload has kept with a set id. A complete transfer adds the ids that
@@ -52,7 +52,8 @@ class ExtraSessionExchange {
   /// Restarts a transfer whose holder has gained a set that no running transfer will bring.
   void restart_outdated_transfers();
 
-  const SessionTable& table_;
+  const ReplicaOptions& options_;
+  SessionTable& table_;
   Environment& environment_;
   const Counters& counters_;
   Clock& clock_;

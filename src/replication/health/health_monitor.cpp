@@ -202,7 +202,11 @@ uint32_t HealthMonitor::count_filters_in_use(bool is_ready) const {
 
 void HealthMonitor::update_withdrawal_backoff() {
   const std::optional<NodeId> source = find_site_source();
-  withdrawal_backoff_.update_backoff(source ? &peers_.get_peer(*source) : nullptr, local_.summary.is_eligible);
+  // A waiting node has no grace period for a swap of the rules, which is no reason to restart its wait.
+  const bool is_swapping = withdrawal_backoff_.get_cause() != WithdrawalBackoff::Cause::kNone &&
+                           unready_step_ == UnreadyStep::kActivatingRules;
+  withdrawal_backoff_.update_backoff(source ? &peers_.get_peer(*source) : nullptr,
+                                     local_.summary.is_eligible || is_swapping);
   if (!withdrawal_backoff_.has_backlog()) {
     local_.summary.has_backlog.reset();
   } else if (!std::exchange(local_.summary.has_backlog, true)) {

@@ -293,6 +293,8 @@ struct ExtraSessionPart {
   ByteView entries;
   /// Every set that `entries` may belong to, in ascending order.
   std::vector<uint64_t> set_ids;
+  /// `entries` covers the partitions from the request's up to this one, exclusively. If unset, it covers one.
+  Version3Field<uint64_t> end_index;
 };
 
 // ---- Rule sets ----

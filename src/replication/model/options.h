@@ -33,6 +33,8 @@ struct ReplicaOptions {
   std::span<uint8_t> retained_log;
   /// The size at which a batch, or a part of a snapshot or rule set, is sent.
   size_t chunk_bytes = size_t{128} << 10;
+  /// A part of the extra sessions ends once this many slots were read for it, which takes about 2 ms.
+  size_t extra_part_slot_count = size_t{1} << 19;
   /// A disk image is rewritten when its log is 1 to 2 times the greater of its snapshot and this size.
   size_t image_log_bytes_min = size_t{16} << 20;
   /// The tick at which a new cluster starts.

@@ -58,7 +58,9 @@ struct Lease {
     if (!is_serving) return Health::kDown;
     return now < ready_until ? Health::kReady : Health::kDegraded;
   }
-  [[nodiscard]] ObserverMode get_observer_mode(Instant now) const { return {margin_ticks, now >= member_until}; }
+  [[nodiscard]] ObserverMode get_observer_mode(Instant now) const {
+    return {.margin_ticks = margin_ticks, .mark_all = now >= member_until, .second = to_hit_second(now)};
+  }
   /// A router's BFD session, which last failed at `failure_time`, comes up only while this returns true. The node may
   /// have been paused, so it must have caught up since then, and recently. If its clock stopped too, an older lease
   /// must first be renewed or lapse.

@@ -19,8 +19,7 @@ Observer::Observer(Core& core)
       peers_(core.peers),
       local_(core.local),
       outbox_(core.outbox),
-      submitter_(core, kMemberLease),
-      hit_periods_(core.table) {}
+      submitter_(core, kMemberLease) {}
 
 void Observer::follow_store() {
   const bool is_new_table = std::exchange(generation_, store_.get_generation()) != store_.get_generation();
@@ -40,8 +39,7 @@ void Observer::follow_store() {
 void Observer::collect_refreshes(Instant ready_since) {
   follow_store();
   const Instant progress_due = tick_time_ + kLocalTickDuration;
-  hit_periods_.update_periods(clock_.get_now());
-  if (hit_time_max_ == kNever && hit_periods_.has_any_hit()) hit_time_max_ = clock_.get_now();
+  if (hit_time_max_ == kNever && table_.has_marked_hit()) hit_time_max_ = clock_.get_now();
   expire_adopted_sessions();
   if (local_.get_dirty_bit_policy() == Store::DirtyBits::kClearCovered) {
     forget_outdated_hits();
@@ -89,17 +87,17 @@ void Observer::forget_outdated_hits() {
 }
 
 void Observer::remove_idle_entries(std::bitset<kTimeoutClassCount> timeout_classes) {
-  std::array<size_t, kTimeoutClassCount> recent_period_counts{};
+  std::array<HitSecond, kTimeoutClassCount> recent_seconds{};
   for (size_t index = 0; index < kTimeoutClassCount; ++index) {
     const Duration timeout = store_.get_state().timeouts.at(index).ticks * kLocalTickDuration;
-    recent_period_counts.at(index) = hit_periods_.count_periods_after(clock_.get_now() - timeout);
+    recent_seconds.at(index) = to_hit_second(clock_.get_now() - timeout);
   }
   std::vector<SlotIndex> slot_indexes = submitter_.take_slot_indexes();
   constexpr size_t kGroupSize = 65536;
   for (int pass_count = 0; pass_count < 2;) {  // The first pass may have begun earlier.
     pass_count += table_.take_dirty(kGroupSize, slot_indexes) ? 1 : 0;
   }
-  table_.remove_expired_dirty(slot_indexes, timeout_classes, recent_period_counts);
+  table_.remove_expired_dirty(slot_indexes, timeout_classes, recent_seconds);
   collected_through_ = kNever;
   pass_start_.reset();
 }

@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "replication/core/core.h"
-#include "replication/sessions/hit_periods.h"
 #include "replication/sessions/submitter.h"
 
 namespace seawall::replication {
@@ -46,14 +45,13 @@ class Observer {
   LocalState& local_;
   Outbox& outbox_;
   Submitter submitter_;
-  HitPeriods hit_periods_;
   Instant workers_passed_ = kNever;
   /// Every dirty bit that was set before this instant is cleared or in a submission.
   Instant collected_through_ = kNever;
   /// What collected_through_ becomes when the running pass over the dirty entries ends.
   std::optional<Instant> pass_start_;
   Instant collect_time_ = kNever;
-  /// No hit is later than this, except those that `hit_periods_` dates.
+  /// No hit is later than this, except those that the table dates.
   Instant hit_time_max_ = kNever;
   bool is_busy_ = false;
   /// The two states in which expire_adopted_sessions has already checked the entries.

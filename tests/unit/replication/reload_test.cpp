@@ -1,6 +1,5 @@
 // A node that returns with an old table, in a cluster whose table is full.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "replication/model/messages.h"
@@ -28,7 +27,9 @@ std::vector<SharedBytes> make_image_without_log(TestNode& node) {
 
 class ReloadTest : public testing::Test {
  protected:
-  explicit ReloadTest(size_t filter_count = 2) : cluster(3, filter_count) {
+  /// By default, a part of the extra sessions has one partition, so that their transfer is as long as a large one.
+  explicit ReloadTest(size_t filter_count = 2, size_t extra_part_slot_count = 0) : cluster(3, filter_count) {
+    cluster.options.extra_part_slot_count = extra_part_slot_count;
     cluster.options.max_sessions = kCapacity;
     cluster.options.ring_bytes_max = 16384;
     cluster.options.chunk_bytes = 8192;
@@ -146,7 +147,7 @@ TEST_F(ReloadTest, DivergedFilterResubmitsOnlyTheExpiredSessionThatHadAPacket) {
   expire_sessions();
   cluster.nodes.insert(std::move(paused));
   SessionHit hit;
-  filter.table.observe(std::array{make_key(1)}, {.mark_all = true}, {&hit, 1});
+  filter.table.observe(std::array{make_key(1)}, {.mark_all = true, .second = to_hit_second(cluster.now)}, {&hit, 1});
   EXPECT_TRUE(hit);
   wait_for_all_ready();
   EXPECT_EQ(count_sessions(), 1);
@@ -232,7 +233,8 @@ TEST_F(ReloadTest, UncommittedInsertOfAnOldPrimaryExpiresDuringItsAbsence) {
   cluster.run_for(15s);
   cluster.nodes.merge(other_nodes);
   SessionHit hit;
-  cluster.get_node(primary).table.observe(std::array{make_key(1)}, {.mark_all = true}, {&hit, 1});
+  cluster.get_node(primary).table.observe(std::array{make_key(1)},
+                                          {.mark_all = true, .second = to_hit_second(cluster.now)}, {&hit, 1});
   wait_for_all_ready();
   EXPECT_EQ(count_forwarded(kOtherFilter, kCapacity + 1, 1), 0);
 }
@@ -303,8 +305,20 @@ TEST_F(ReloadTest, FilterWithItsOwnExtraSessionsFetchesOthersOrWithdrawsWithin25
   EXPECT_TRUE(filter.lease.is_serving);
 }
 
-/// A known issue of the README. Each filter has a session that the other lacks, so neither can replace the other.
-TEST_F(ReloadTest, DivergedFiltersExchangeExtraSessionsWithin250Milliseconds) {
+class DefaultPartSizeTest : public ReloadTest {
+ protected:
+  DefaultPartSizeTest() : ReloadTest(2, ReplicaOptions{}.extra_part_slot_count) {}
+};
+
+TEST_F(DefaultPartSizeTest, ExtraSessionsOfSeveralPartsAllArrive) {
+  constexpr uint32_t kExtraCount = 2000;
+  start_holder_of_extra_sessions(kExtraCount);
+  EXPECT_TRUE(
+      cluster.run_until([&] { return count_forwarded(kOtherFilter, kCapacity + 1, kExtraCount) == kExtraCount; }));
+}
+
+/// Each filter has a session that the other lacks, so neither can replace the other.
+TEST_F(DefaultPartSizeTest, DivergedFiltersExchangeExtraSessionsWithin250Milliseconds) {
   constexpr uint32_t kFirstRemote = 900'000;
   constexpr uint32_t kExtraCount = 50;
   expire_sessions();
@@ -328,9 +342,7 @@ TEST_F(ReloadTest, DivergedFiltersExchangeExtraSessionsWithin250Milliseconds) {
     EXPECT_TRUE(cluster.get_node(kFilter).lease.is_serving && cluster.get_node(kOtherFilter).lease.is_serving);
     return count_forwarded(kFilter, kFirstRemote, 2 * kExtraCount) == size_t{2} * kExtraCount;
   };
-  const auto partition_count = static_cast<int>(cluster.get_node(kOtherFilter).table.get_partition_count());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.run_until(has_all_sessions, 250ms)), "has_all_sessions");
-  EXPECT_TRUE(cluster.run_until(has_all_sessions, partition_count * 2 * (cluster.link_delay + 1ms)));
+  EXPECT_TRUE(cluster.run_until(has_all_sessions, 250ms));
 }
 
 TEST_F(ReloadTest, FiltersThatRestoredTheSameVersionStayInUse) {

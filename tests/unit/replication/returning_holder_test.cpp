@@ -12,6 +12,7 @@ TEST(ReturningHolder, HolderDoesNotWaitForCopiesOfItsOwnSessions) {
   constexpr NodeId kHolder = 4;
   TestCluster cluster(3, 2);
   cluster.options.max_sessions = 10'000;
+  cluster.options.extra_part_slot_count = 0;  // One partition per part.
   cluster.start_all();
   decltype(cluster.nodes) survivors;
   survivors.insert(cluster.nodes.extract((cluster.get_primary() + 1) % 3));
@@ -50,6 +51,7 @@ TEST(ReturningHolder, HolderWaitsForAPartialCopyOfTheSessionsOfAFailedHolder) {
   constexpr uint32_t kExtraCount = 200;
   TestCluster cluster(3, 3);
   cluster.options.max_sessions = 10'000;
+  cluster.options.extra_part_slot_count = 0;  // One partition per part.
   cluster.start_all();
   const auto make_key = [](NodeId origin, uint32_t index) {
     return SessionKey{Address::from_ipv4(index + 1), Address::from_ipv4(origin)};

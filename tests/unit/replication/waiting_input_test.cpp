@@ -61,6 +61,24 @@ TEST_F(WaitingInputTest, PacketWithinTheTimeoutOfItsClassRestoresTheSession) {
   EXPECT_TRUE(is_revived_by_resume(0b10));
 }
 
+// The tracker is no member when its worker takes a packet, and is paused before the look-up.
+TEST_F(WaitingInputTest, PauseInTheMiddleOfABatchRevivesNoSession) {
+  establish_session();
+  for (const auto& [id, node] : cluster.nodes) cluster.cut_link(id, tracker_id);
+  cluster.run_for(1500ms);
+  const ObserverMode mode = tracker->lease.get_observer_mode(cluster.now);
+  ASSERT_TRUE(mode.mark_all);
+  auto paused = cluster.nodes.extract(tracker_id);
+  cluster.cut_links.clear();
+  ASSERT_TRUE(wait_for_expiry(10s));
+  cluster.run_for(5s);
+  SessionHit hit;
+  tracker->table.observe({&entry.key, 1}, mode, {&hit, 1});
+  ASSERT_TRUE(hit);
+  cluster.nodes.insert(std::move(paused));
+  EXPECT_FALSE(wait_for_session(3s));
+}
+
 TEST_F(WaitingInputTest, OutdatedPacketRefreshesASessionThatAHoldHasKept) {
   for (const NodeId voter : {0, 1, 2}) cluster.get_node(voter).routing = {.may_have_stale_session = false};
   establish_session();

@@ -109,6 +109,20 @@ TEST_F(WithdrawalBackoffTest, FlappingNodeOfEitherRoleWaitsFromItsSecondWithdraw
   }
 }
 
+TEST_F(WithdrawalBackoffTest, RuleChangesDoNotProlongABackoff) {
+  backlog_ages[kFilter] = 100ms;
+  measure_time_until(kFilter, false);
+  backlog_ages.clear();
+  for (uint8_t edit = 1; edit <= 3; ++edit) {
+    cluster.start_request(0, [edit](Replica& replica, RequestId id, Instant now) {
+      replica.edit_rules(id, std::make_shared<const Bytes>(1, edit), now);
+    });
+    run_for(200ms);
+  }
+  EXPECT_EQ(cluster.get_node(kFilter).running_rules.id.version, 4);
+  EXPECT_TRUE(is_ready(kFilter));
+}
+
 TEST_F(WithdrawalBackoffTest, FailureThatAllFiltersShareHoldsNone) {
   for (int count = 0; count < 4; ++count) {
     interrupt_router_link({3, 4, 5, 6});
