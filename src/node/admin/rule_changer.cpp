@@ -112,7 +112,7 @@ rules::Impact RuleChanger::analyze_impact(Preview& preview, const ScanStopCondit
   if (!get_status().is_verified) {
     throw HttpError(kHttpUnavailable, "this node's session table is not verified; ask a node that is ready");
   }
-  const rules::RuleSet active(preview.active);
+  const rules::RuleSet active(preview.active, api_.get_context().get_rules().get());
   const rules::RuleSet proposed(preview.proposed, &active);
   const rules::Impact impact = scanner_.scan_table(
       api_.get_context().get_table(), rules::ImpactAnalyzer(active, proposed), may_stop, [&](double fraction) {
