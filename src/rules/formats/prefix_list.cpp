@@ -27,25 +27,34 @@ bool starts_with_address(std::string_view text, std::string_view separators = "/
   return inet_pton(start.find(':') == std::string::npos ? AF_INET : AF_INET6, start.c_str(), &address) == 1;
 }
 
+/// Spaces around the "/" of a prefix or the "-" of a range separate no columns.
+std::vector<std::string> split_columns(std::string_view line) {
+  const auto is_joiner = [](char character) { return character == '/' || character == '-'; };
+  std::vector<std::string> columns;
+  for (const std::string_view word : split_words(line, " \t,|\"")) {
+    if (columns.empty() || (!is_joiner(columns.back().back()) && !is_joiner(word.front()))) columns.emplace_back();
+    columns.back() += word;
+  }
+  return columns;
+}
+
 class PrefixCollector {
  public:
-  /// Reads the first column, which is a prefix, an address or a range.
+  /// Reads the column that is a prefix, an address or a range.
   void read_line(std::string_view line) {
-    std::vector<std::string_view> columns = split_words(line.substr(0, line.find_first_of("#;")), " \t,|\"");
+    const std::vector<std::string> columns = split_columns(line.substr(0, line.find_first_of("#;")));
     if (columns.empty()) return;
-    const bool has_no_address = columns[0].find_first_of("0123456789:<") == std::string_view::npos;
-    const bool has_columns = line.find_first_of(",\t|") != std::string_view::npos;
-    if (std::exchange(may_have_heading_, false) && has_no_address && has_columns) return;
-    if (columns.size() >= 3 && (columns[1] == "-" || columns[1] == "/")) {
-      add_entry(fmt::format("{}{}{}", columns[0], columns[1], columns[2]));
-    } else if (std::ranges::none_of(std::span(columns).subspan(1),
-                                    [](std::string_view column) { return starts_with_address(column); })) {
-      add_entry(columns[0]);
-    } else if (is_first_last_length(columns)) {
-      add_entry(fmt::format("{}/{}", columns[0], columns[2]));
-    } else {
+    const auto is_entry = [](const std::string& column) { return starts_with_address(column); };
+    const auto entry = std::ranges::find_if(columns, is_entry);
+    const bool is_heading = std::exchange(may_have_heading_, false) && entry == columns.end() &&
+                            columns[0].find_first_of("0123456789:<") == std::string::npos &&
+                            line.find_first_of(",;\t|") != std::string_view::npos;
+    if (is_heading) return;
+    if (entry == columns.end()) return add_entry(columns[0]);  // It throws.
+    if (std::none_of(entry + 1, columns.end(), is_entry)) return add_entry(*entry);
+    if (!is_first_last_length(columns))
       throw Error("{} has several addresses; write one per line, and a range as FIRST-LAST", quote_value(line));
-    }
+    add_entry(fmt::format("{}/{}", columns[0], columns[2]));
   }
 
   /// Reads every string value that is a prefix or an address.
@@ -71,7 +80,7 @@ class PrefixCollector {
 
  private:
   /// As DShield writes a network.
-  static bool is_first_last_length(std::span<const std::string_view> columns) {
+  static bool is_first_last_length(std::span<const std::string> columns) {
     return columns.size() >= 3 && starts_with_address(columns[1], "") &&
            columns[2].find_first_not_of("0123456789") == std::string_view::npos &&
            parse_prefix(fmt::format("{}/{}", columns[0], columns[2])).get_last_address() == parse_address(columns[1]);

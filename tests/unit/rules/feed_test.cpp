@@ -19,6 +19,8 @@ std::vector<std::string> read_list(std::string_view text) {
 
 TEST(PrefixListForms, GiveTheSamePrefixes) {
   for (const char* text : {
+           "count,network\n9,192.0.2.0 /24\n3,2001:db8::/ 32\n",
+           "network;count\n192.0.2.0/24;9\n2001:db8::/32;3\n",
            "192.0.2.0/24\t9\n2001:db8::/32\t3\n",
            "network,comment\n\"192.0.2.0/24\",\"seen at 12:30:45\"\n2001:db8::/32,\n",
            "Start\tEnd\tNetmask\n192.0.2.0\t192.0.2.255\t24\t77\n2001:db8:: / 32\n",
