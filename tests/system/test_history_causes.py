@@ -96,9 +96,9 @@ def test_mode_applies_although_no_stored_rule_set_has_it(cluster: LocalCluster) 
 
 
 def test_timed_blocks_do_not_displace_the_sessions_of_a_small_history(
-    create_cluster: Callable[..., LocalCluster], tmp_path: Path, request: pytest.FixtureRequest
+    create_cluster: Callable[..., LocalCluster], tmp_path: Path
 ) -> None:
-    """The 56,000 starts take 875 KiB of the 1 MiB. Beside 40 KB of blocks per segment, over 20,000 remain."""
+    """The 56,000 starts take 875 KiB of the 1 MiB, and every segment lists the blocks."""
     cluster = create_cluster("--filters", 2)
     path = cluster.directory / "cluster.toml"
     path.write_text(path.read_text().replace("history_mebibytes = 4096", "history_mebibytes = 1"))
@@ -115,7 +115,6 @@ def test_timed_blocks_do_not_displace_the_sessions_of_a_small_history(
     assert sum(path.stat().st_size for path in (cluster.directory / "data/tracker-1/history").iterdir()) <= 1 << 20
     causes = cluster.run_json("sessions", "history", "--client", "203.0.113.0")["causes"]
     assert [(cause["kind"], cause["end"]) for cause in causes] == [("block", None)]
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="segments list every block"))
     assert first_session["start"] is not None
 
 

@@ -1,8 +1,10 @@
 #include "node/history/history_causes.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <zlib.h>
 
 #include <map>
 #include <nlohmann/json.hpp>
@@ -26,6 +28,9 @@ using storage::WallTime;
 constexpr std::string_view kStartedSuffix = "_started";
 constexpr std::string_view kEndedSuffix = "_ended";
 constexpr const char* kRulesActivated = "rules_activated";
+constexpr const char* kOverridesListed = "overrides_listed";  ///< Earlier releases wrote the JSON itself.
+constexpr const char* kOverridesPacked = "overrides_packed";
+constexpr size_t kOverrideListSizeMax = size_t{256} << 20;
 constexpr const char* kBlock = "block";
 constexpr const char* kMode = "mode";
 
@@ -59,6 +64,27 @@ std::set<Override> describe_overrides(const Spec& spec) {
   return overrides;
 }
 
+/// Returns the size of `text`, a space, and its zlib stream in Base64. Every segment of the history repeats the list.
+std::string pack_text(std::string_view text) {
+  Bytes packed(compressBound(text.size()));
+  uLongf size = packed.size();
+  if (compress(packed.data(), &size, to_byte_view(text).data(), text.size()) != Z_OK)
+    throw Error("zlib cannot compress {} bytes", text.size());
+  return fmt::format("{} {}", text.size(), absl::Base64Escape({to_string_view(packed).data(), size}));
+}
+
+Bytes unpack_text(const std::string& description) {
+  const size_t separator = description.find(' ');
+  Bytes text(parse_unsigned(description.substr(0, separator), 1, kOverrideListSizeMax, "the size of the overrides"));
+  uLongf size = text.size();
+  std::string packed;
+  if (!absl::Base64Unescape(description.substr(separator + 1), &packed) ||
+      uncompress(text.data(), &size, to_byte_view(packed).data(), packed.size()) != Z_OK) {
+    throw Error("the history's list of overrides is damaged");
+  }
+  return text;
+}
+
 /// The periods of one override are in ascending order. One that has not ended lasts until WallTime::max().
 std::vector<OverridePeriod> find_override_periods(std::span<const storage::SiteEvent> events) {
   std::vector<OverridePeriod> periods;
@@ -67,8 +93,10 @@ std::vector<OverridePeriod> find_override_periods(std::span<const storage::SiteE
     if (open_indexes.try_emplace(item, periods.size()).second) periods.push_back({item, time, WallTime::max()});
   };
   for (const storage::SiteEvent& event : events) {
-    if (event.kind == kOverridesListed) {
-      const auto listed = json::parse(event.description).get<std::set<Override>>();
+    if (is_override_list(event)) {
+      const json list =
+          event.kind == kOverridesPacked ? json::parse(unpack_text(event.description)) : json::parse(event.description);
+      const auto listed = list.get<std::set<Override>>();
       for (const auto& [item, index] : open_indexes) {
         if (!listed.contains(item)) periods[index].end = event.time;
       }
@@ -212,7 +240,7 @@ class CauseFinder {
       // This tracker missed the end if it was down then.
       add_dropping_rule({}, rule, start, end == WallTime::max() && expiry_time < now ? expiry_time : end);
     }
-    const auto list = std::ranges::find(query_.events, kOverridesListed, &storage::SiteEvent::kind);
+    const auto list = std::ranges::find_if(query_.events, is_override_list);
     if (list == query_.events.end()) return;
     // Rounded down like the times of rule sets, so that no later set precedes the list.
     first_list_time_ = std::chrono::floor<std::chrono::seconds>(list->time);
@@ -359,7 +387,11 @@ storage::SiteEvent make_override_list_event(const Spec& spec, WallTime time) {
   json overrides = json::array();
   for (const auto& [kind, description] : describe_overrides(spec))
     overrides.push_back(json::array({kind, description}));
-  return {time, kOverridesListed, overrides.dump()};
+  return {time, kOverridesPacked, pack_text(overrides.dump())};
+}
+
+bool is_override_list(const storage::SiteEvent& event) {
+  return event.kind == kOverridesPacked || event.kind == kOverridesListed;
 }
 
 std::vector<storage::SiteEvent> make_rule_events(const Spec* old_spec, const Spec& new_spec, WallTime time) {

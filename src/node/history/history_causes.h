@@ -14,13 +14,13 @@
 
 namespace seawall {
 
-inline constexpr const char* kOverridesListed = "overrides_listed";
 /// find_causes explains only this many of the last records.
 inline constexpr size_t kExplainedSessionCountMax = 100;
 
 /// Returns an event that lists every override of `spec`. It makes the later events independent of the earlier ones,
 /// which may be deleted or were never recorded.
 storage::SiteEvent make_override_list_event(const rules::Spec& spec, storage::WallTime time);
+bool is_override_list(const storage::SiteEvent& event);
 
 /// Returns the events for a change from `old_spec`, which is null at a start. Server edits make none.
 std::vector<storage::SiteEvent> make_rule_events(const rules::Spec* old_spec, const rules::Spec& new_spec,

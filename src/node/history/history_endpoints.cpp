@@ -63,7 +63,7 @@ json format_events(std::span<const storage::SiteEvent> events, std::span<const s
   if (records.empty() || request.until < kWallTimeMax) last = request.until;
   std::vector<json> selected;
   for (auto event = events.rbegin(); event != events.rend() && selected.size() <= request.limit; ++event) {
-    if (event->time < first || event->time > last || event->kind == kOverridesListed) continue;
+    if (event->time < first || event->time > last || is_override_list(*event)) continue;
     if (request.has_client && !request.lists_all_events && !can_affect_client(*event)) continue;
     selected.push_back(
         {{"time", format_time(event->time)}, {"kind", event->kind}, {"description", event->description}});
