@@ -5,6 +5,8 @@
 
 #include "base/error.h"
 #include "io/datagram/datagram_udp.h"
+#include "packet/parser.h"
+#include "session/query_probe.h"
 
 namespace seawall::lab {
 namespace {
@@ -18,6 +20,12 @@ template <typename Item>
 void move_items(std::vector<Item>& source, std::vector<Item>& destination) {
   destination.insert(destination.end(), source.begin(), source.end());
   source.clear();
+}
+
+/// The simulated servers answer no probe, so query floods meet only the budgets.
+bool is_query_probe(ByteView datagram) {
+  Packet packet{};
+  return parse_datagram(datagram, packet) == ParseResult::kOk && is_probe_address(packet.source);
 }
 
 }  // namespace
@@ -82,6 +90,7 @@ void Receiver::handle_datagram(ByteView datagram, Instant arrival) {
   }
   const std::optional<uint64_t> encoded = read_tag(datagram);
   const std::optional<Tag> tag = encoded ? context_.site.tags.decode(*encoded) : std::nullopt;
+  if (!tag && is_query_probe(datagram)) return;
   if (!tag || tag->source >= (tag->is_attack ? context_.settings.attacks.size() : outboxes_.size())) {
     context_.statistics.findings.add_violation(Promise::kP6, [&] {
       return context_.history->describe(arrival) + ": the next hop received a packet that the lab did not send";

@@ -125,6 +125,8 @@ void Filter::admit_misses(const AdmissibleMisses& admissible, const rules::RuleS
     candidates[position].flow_hash = batch_.keys[misses[position]].hash;
   }
   admission_.classify_candidates(candidates);
+  get_query_responder().prepend_link_headers(
+      [&](const Packet& query) { return batch_.datagrams[misses[&get_state(query) - packets_.data()]]; });
   for (size_t position = 0; position < candidates.size(); ++position) {
     batch_.verdicts[misses[position]] = {candidates[position].reason};
   }

@@ -71,6 +71,10 @@ class Filter {
   /// Overwrites `datagram`, which is to be challenged, with the challenge. Returns the part to send.
   std::span<uint8_t> rewrite_as_challenge(std::span<uint8_t> datagram);
 
+  /// It has the replies and probes that the batches have generated.
+  QueryResponder& get_query_responder() { return admission_.get_query_responder(); }
+  const QueryResponder& get_query_responder() const { return admission_.get_query_responder(); }
+
   VerdictCounters& get_verdict_counters() { return verdict_counters_; }
   const VerdictCounters& get_verdict_counters() const { return verdict_counters_; }
   const RuleCounters& get_rule_counters() const { return rule_counters_; }

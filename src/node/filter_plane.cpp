@@ -74,6 +74,7 @@ class FilterPlane : public PacketPlane {
     append_totals(values);
     append_reason_counts(values);
     append_rule_counts(values);
+    append_query_counts(values);
     return values;
   }
 
@@ -126,6 +127,20 @@ class FilterPlane : public PacketPlane {
       values.push_back({"would_drop", "Packets that only observe mode forwarded, by reason",
                         count_packets({reason, true}), "reason", name});
     }
+  }
+
+  void append_query_counts(std::vector<NamedValue>& values) const {
+    using filter::QueryResponder;
+    const auto sum_counts = [this](uint64_t (QueryResponder::*get_count)() const) {
+      return sum_over_workers(
+          [&](const FilterWorker& worker) { return (worker.get_filter().get_query_responder().*get_count)(); });
+    };
+    values.push_back({"query_probes", "Probes sent to flooded servers", sum_counts(&QueryResponder::get_probe_count)});
+    values.push_back({"query_reply_bytes", "Bytes of the IP packets sent from the query cache",
+                      sum_counts(&QueryResponder::get_reply_byte_count)});
+    values.push_back({"query_replies_over_site_limit",
+                      "Queries left to admission because of query_reply_bytes_per_second",
+                      sum_counts(&QueryResponder::get_site_limit_count)});
   }
 
   void append_rule_counts(std::vector<NamedValue>& values) const {

@@ -29,6 +29,7 @@ constexpr bool is_probe_address(const Address& address) {
 struct ProbeReply {
   SessionKey key;
   Bytes payload;
+  uint16_t age_milliseconds = 0;  ///< Not 0 if a filter passes it on.
 
   bool operator==(const ProbeReply&) const = default;
 };

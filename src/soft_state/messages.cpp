@@ -74,9 +74,9 @@ void encode_body(const ReplacementQuery& query, ByteWriter& writer) { writer.wri
 void encode_body(const ReplacementOffer& /*offer*/, ByteWriter& /*writer*/) {}
 
 void encode_body(const ProbeReplyList& list, ByteWriter& writer) {
-  for (const auto& [key, payload] : list.replies) {
+  for (const auto& [key, payload, age_milliseconds] : list.replies) {
     writer.write(std::array{key.remote, key.server});
-    writer.write(std::array{key.remote_port, key.server_port, static_cast<uint16_t>(payload.size())});
+    writer.write(std::array{key.remote_port, key.server_port, age_milliseconds, static_cast<uint16_t>(payload.size())});
     writer.write_raw(payload);
   }
 }
@@ -84,10 +84,10 @@ void encode_body(const ProbeReplyList& list, ByteWriter& writer) {
 ProbeReply decode_probe_reply(ByteReader& reader) {
   const SessionKey key{reader.read<Address>(), reader.read<Address>(), reader.read<uint16_t>(),
                        reader.read<uint16_t>()};
-  const auto size = reader.read<uint16_t>();
+  const auto [age_milliseconds, size] = reader.read<std::array<uint16_t, 2>>();
   if (size > kProbeReplySizeMax) throw DecodeError("a probe's reply has {} bytes, over {}", size, kProbeReplySizeMax);
   const ByteView payload = reader.read_raw(size);
-  return {key, {payload.begin(), payload.end()}};
+  return {key, {payload.begin(), payload.end()}, age_milliseconds};
 }
 
 Hint decode_hint(ByteReader& reader) {

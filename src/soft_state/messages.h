@@ -114,7 +114,8 @@ struct ReplacementOffer {
   bool operator==(const ReplacementOffer&) const = default;
 };
 
-/// From a tracker: what servers have answered to the probes of any filter.
+/// What servers have answered to the probes of any filter. Trackers send it to all filters, and filters to a returning
+/// one.
 struct ProbeReplyList {
   std::vector<ProbeReply> replies;
 

@@ -7,6 +7,8 @@ namespace {
 
 /// For each server. Above this rate of wrong guesses, all its replies are ignored.
 constexpr uint64_t kGuessesPerSecond = 10;
+/// The token of an older reply may have expired, and would count as a guess.
+constexpr std::chrono::seconds kHandoverAgeMax{3};
 
 struct OpenPort {
   std::string_view server_name;
@@ -33,37 +35,56 @@ void ProbeReplyReceiver::receive_reply(const ProbeReply& reply, const rules::Rul
   const uint64_t server_hash =
       state_.flow_hash(std::array{server.address.high, server.address.low, uint64_t{port.entry_index}});
   TokenBucket& guesses = guess_buckets_[reduce_to_range(server_hash, guess_buckets_.size())];
-  bool is_guess = false;
-  for (size_t index = 0; index < port.queries.size() && guesses.get_debt(to_bucket_time(now)) <= kBucketSecond;
-       ++index) {
-    const rules::CachedQuery& query = port.queries[index];
-    if (!query.reply.matches(reply.payload, reply.payload.size()) && !parse_server_challenge(query, reply.payload))
-      continue;
-    if (try_store_reply(reply, {{server, index}, std::string(port.server_name), query}, now))
-      return accepted_count_.add(1);
-    is_guess = true;
+  if (guesses.get_debt(to_bucket_time(now)) > kBucketSecond) return rejected_count_.add(1);
+  for (size_t index = 0; index < port.queries.size(); ++index) {
+    const QueryKey key{server, index};
+    const std::optional<ProbeToken> token =
+        find_probe_token(state_.query_cache.probe_key.get_keys(), key, {reply.key.remote, reply.key.remote_port},
+                         state_.table.get_clock().tick);
+    if (!token) continue;
+    const bool is_stored =
+        try_store_reply(reply, *token, {key, std::string(port.server_name), port.queries[index]}, now);
+    return (is_stored ? accepted_count_ : rejected_count_).add(1);
   }
-  if (is_guess) guesses.take(to_bucket_time(now), compute_cost(kGuessesPerSecond, 1));
+  guesses.take(to_bucket_time(now), compute_cost(kGuessesPerSecond, 1));
   rejected_count_.add(1);
 }
 
-bool ProbeReplyReceiver::try_store_reply(const ProbeReply& reply, Origin origin, Instant now) {
-  QueryCache& cache = state_.query_cache;
-  const std::optional<ProbeToken> token = find_probe_token(
-      cache.probe_key.get_keys(), origin.key, {reply.key.remote, reply.key.remote_port}, state_.table.get_clock().tick);
-  if (!token) return false;
+bool ProbeReplyReceiver::try_store_reply(const ProbeReply& reply, ProbeToken token, const Origin& origin, Instant now) {
   const ByteView payload = reply.payload;
-  const auto nonce = token->get_nonce();
+  const std::optional<uint32_t> cookie = parse_server_challenge(origin.query, payload);
+  const auto nonce = token.get_nonce();
   const auto copy = std::ranges::search(payload, std::span(nonce).first(origin.query.nonce_size));
-  if (copy.begin() == payload.end()) return false;
+  if (copy.begin() == payload.end() || (!cookie && !origin.query.reply.matches(payload, payload.size()))) return false;
+
+  QueryCache& cache = state_.query_cache;
   ReplyCache::Slot& slot = cache.replies.find_or_insert_slot(origin.key);
-  if (const std::optional<uint32_t> cookie = parse_server_challenge(origin.query, payload)) {
-    slot.store_challenge(*token, *cookie, now);
-  } else {
-    slot.store_reply({payload.begin(), copy.begin()}, {copy.end(), payload.end()}, now);
+  // A slot keeps its times only together with its key.
+  if (std::max(slot.get_reply_time(), slot.get_challenge_time()) == Instant::min()) origins_[&slot] = origin;
+  const Instant time = now - std::chrono::milliseconds(reply.age_milliseconds);
+  if (cookie && time >= slot.get_challenge_time()) {
+    slot.store_challenge(token, *cookie, time);
+    origins_[&slot].challenge = reply;
+  } else if (!cookie && time >= slot.get_reply_time()) {
+    slot.store_reply({payload.begin(), copy.begin()}, {copy.end(), payload.end()}, time);
+    origins_[&slot].reply = reply;
+    cache.reply_expiry.store(now + ReplyCache::kLifetime, std::memory_order_relaxed);
   }
-  origins_.insert_or_assign(&slot, std::move(origin));
   return true;
+}
+
+std::vector<ProbeReply> ProbeReplyReceiver::list_recent_replies(Instant now) const {
+  std::vector<ProbeReply> replies;
+  const auto add_reply = [&](const ProbeReply& reply, Instant time) {
+    if (now >= time + kHandoverAgeMax) return;
+    replies.push_back(
+        {reply.key, reply.payload, static_cast<uint16_t>((now - time) / std::chrono::milliseconds(1) + 1)});
+  };
+  for (const auto& [slot, origin] : origins_) {
+    add_reply(origin.challenge, slot->get_challenge_time());
+    add_reply(origin.reply, slot->get_reply_time());
+  }
+  return replies;
 }
 
 void ProbeReplyReceiver::apply_rules(const rules::RuleSet& rules) {

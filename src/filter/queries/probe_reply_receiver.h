@@ -18,6 +18,9 @@ class ProbeReplyReceiver {
   /// Removes the replies of each port that `rules` close, give to another server or describe differently.
   void apply_rules(const rules::RuleSet& rules);
 
+  /// Returns what a returning filter needs to answer at once.
+  std::vector<ProbeReply> list_recent_replies(Instant now) const;
+
   // Any thread may call these.
   uint64_t get_accepted_count() const { return accepted_count_.get(); }
   uint64_t get_rejected_count() const { return rejected_count_.get(); }
@@ -28,10 +31,12 @@ class ProbeReplyReceiver {
     QueryKey key;
     std::string server_name;
     rules::CachedQuery query;
+    ProbeReply challenge;
+    ProbeReply reply;
   };
 
-  /// Returns false if `reply` matches no probe of `origin`.
-  bool try_store_reply(const ProbeReply& reply, Origin origin, Instant now);
+  /// Returns false if `reply`, which was sent to the probe with `token`, is not as the query of `origin` describes.
+  bool try_store_reply(const ProbeReply& reply, ProbeToken token, const Origin& origin, Instant now);
 
   SharedState& state_;
   uint64_t rule_version_ = 0;

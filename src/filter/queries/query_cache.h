@@ -23,6 +23,7 @@ struct QueryCache {
   bool has_receiver = false;
   /// Until this time some port is, or has recently been, flooded. Later, uncontended queries need no look-up.
   std::atomic<Instant> active_until = Instant::min();
+  std::atomic<Instant> reply_expiry = Instant::min();  ///< From this time on, `replies` has no fresh one.
   RotatingKey probe_key;
   ReplyCache replies;
   FloodedPortTable ports;

@@ -51,7 +51,7 @@ bool QueryResponder::try_answer_at_port(Candidate& candidate, bool is_contended)
       rules_->find_prefix(query.destination)->mode != rules::Mode::kEnforce) {
     return false;
   }
-  const bool is_flooded = add_offered_query(candidate, *port);
+  const bool is_flooded = add_offered_query(candidate, *port, is_contended);
   if (is_flooded) scan_probes(candidate, *port, is_contended);
   if (const std::optional<Reason> reason = answer_query(candidate, *port, is_flooded)) {
     candidate.reason = *reason;
@@ -59,14 +59,28 @@ bool QueryResponder::try_answer_at_port(Candidate& candidate, bool is_contended)
   }
   if (is_flooded && now_ < port->pause_end.load(std::memory_order_relaxed)) {
     candidate.query_state = QueryState::kPaused;
-  } else if (now_ < port->reply_expiry.load(std::memory_order_relaxed)) {
+  } else if (!is_flooded || now_ < port->reply_expiry.load(std::memory_order_relaxed)) {
+    // Cached refusals would hide a starting flood from offered_queries.
     candidate.query_state = QueryState::kBesideAnswers;
   }
   return false;
 }
 
-bool QueryResponder::add_offered_query(const Candidate& candidate, FloodedPort& port) const {
+bool QueryResponder::has_fresh_reply(const Candidate& candidate) const {
+  if (now_ >= cache_.reply_expiry.load(std::memory_order_relaxed)) return false;
+  for (size_t index = 0; index < candidate.service->profile->get_cached_queries().size(); ++index) {
+    const ReplyCache::Slot* slot = cache_.replies.find_slot({get_server(*candidate.packet), index});
+    if (slot != nullptr && slot->is_fresh(now_)) return true;
+  }
+  return false;
+}
+
+bool QueryResponder::add_offered_query(const Candidate& candidate, FloodedPort& port, bool is_contended) const {
   const BucketTime now = to_bucket_time(now_);
+  // A fresh reply shows that some filter has just had this flood, so it need not be measured again.
+  if (is_contended && port.offered_queries.get_debt(now) <= kFloodDebt && has_fresh_reply(candidate)) {
+    port.offered_queries.spend_until(now + kBucketSecond);
+  }
   const bool is_flooded = port.offered_queries.get_debt(now) > kFloodDebt;
   port.offered_queries.try_take(now, compute_cost(candidate.rate, filters_in_use_), kBucketSecond);
   return is_flooded;

@@ -63,7 +63,8 @@ class QueryResponder {
  private:
   bool try_answer_at_port(Candidate& candidate, bool is_contended);
   /// Charges the query to the port. Returns whether the port is flooded.
-  bool add_offered_query(const Candidate& candidate, FloodedPort& port) const;
+  bool add_offered_query(const Candidate& candidate, FloodedPort& port, bool is_contended) const;
+  bool has_fresh_reply(const Candidate& candidate) const;
   /// Sends at most one probe that is due.
   void scan_probes(const Candidate& candidate, FloodedPort& port, bool is_contended);
   /// Returns the reason of the query, or nothing if the cache cannot answer it.

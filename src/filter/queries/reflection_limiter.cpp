@@ -4,6 +4,8 @@ namespace seawall::filter {
 namespace {
 
 constexpr uint64_t kAddressesPerNetwork = 16;
+/// A browser sends several queries at once, and they may all reach one filter.
+constexpr BucketTime kDestinationTolerance = 4 * kBucketSecond;
 
 /// A port keeps its part of the site's limit beside heavier floods while it needs less than this fraction.
 constexpr uint64_t kPortShareDivisor = 3;
@@ -29,7 +31,7 @@ ReflectionLimiter::Result ReflectionLimiter::charge_reply(const Reply& reply, To
   // Spoofed queries cannot spend the buckets of verified ones.
   TokenBucket& address_bucket = find_bucket(reply.destination, 32, 64, reply.is_verified);
   TokenBucket& network_bucket = find_bucket(reply.destination, 24, 48, reply.is_verified);
-  if (address_bucket.get_debt(now) > kBucketSecond || network_bucket.get_debt(now) > kBucketSecond) {
+  if (std::max(address_bucket.get_debt(now), network_bucket.get_debt(now)) > kDestinationTolerance) {
     return Result::kDestinationLimit;
   }
   const BucketTime site_cost = compute_cost(limits.query_reply_bytes_per_second, filters_in_use, reply.size);

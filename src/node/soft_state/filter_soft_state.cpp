@@ -31,6 +31,7 @@ void FilterSoftState::handle_message(NodeId source, const soft_state::Message& m
     // A returning filter takes no traffic yet, so it has time for them.
     if (!request->is_drain) {
       for (auto* log : {&handover_log_, &answer_log_}) log->send_all_flows(soft_state::NodeSet().set(source), context);
+      send_recent_replies(source, context);
     }
     handover_log_.start_streaming(context.now);
     send_new_flows(context);
@@ -39,6 +40,11 @@ void FilterSoftState::handle_message(NodeId source, const soft_state::Message& m
     announcer_.handle_reply(source, *reply);
   } else if (const auto* report = std::get_if<soft_state::FragmentReport>(&message)) {
     fragment_exchange_.handle_report(source, *report, context.now);
+  } else if (const auto* probe_replies = std::get_if<soft_state::ProbeReplyList>(&message)) {
+    if (context.rules == nullptr) return;
+    for (const ProbeReply& probe_reply : probe_replies->replies) {
+      probe_reply_receiver_.receive_reply(probe_reply, *context.rules, context.now);
+    }
   } else if (const auto* usage = std::get_if<soft_state::FlowUsageReport>(&message)) {
     usage_exchange_.handle_report(source, *usage, context);
   } else if (const auto* limit_usage = std::get_if<soft_state::LimitUsageReport>(&message)) {
@@ -49,6 +55,7 @@ void FilterSoftState::handle_message(NodeId source, const soft_state::Message& m
 Duration FilterSoftState::send_pending(const Context& context) {
   send_new_flows(context);
   advance_route_changes(context);
+  if (context.rules != nullptr) probe_reply_receiver_.apply_rules(*context.rules);
   fragment_exchange_.send_reports(context);
   usage_exchange_.send_reports(context);
   return handover_log_.is_streaming(context.now) ? kStreamingInterval : kPollInterval;
@@ -67,6 +74,15 @@ void FilterSoftState::send_new_flows(const Context& context) {
   answer_log_.send_flows(context);
   handover_log_.append_flows(std::move(flows), context);
   handover_log_.send_flows(context);
+}
+
+void FilterSoftState::send_recent_replies(NodeId target, const Context& context) const {
+  constexpr size_t kRepliesPerMessageMax = 128;
+  for (std::vector replies = probe_reply_receiver_.list_recent_replies(context.now); !replies.empty();) {
+    const auto first = replies.end() - static_cast<ptrdiff_t>(std::min(replies.size(), kRepliesPerMessageMax));
+    context.send_message(soft_state::NodeSet().set(target), soft_state::ProbeReplyList{{first, replies.end()}});
+    replies.erase(first, replies.end());
+  }
 }
 
 void FilterSoftState::announce_route_change(bool is_drain, const Context& context) {
@@ -106,8 +122,10 @@ std::vector<Hint> FilterSoftState::collect_challenge_answers() {
 }
 
 std::vector<NamedValue> FilterSoftState::get_counters() const {
-  std::vector<NamedValue> values;
-  values.reserve(kHintKindNames.size());
+  constexpr const char* kProbeReplyHelp = "Servers' replies to probes that trackers reported, by result";
+  std::vector<NamedValue> values{
+      {"query_probe_replies", kProbeReplyHelp, probe_reply_receiver_.get_accepted_count(), "result", "accepted"},
+      {"query_probe_replies", kProbeReplyHelp, probe_reply_receiver_.get_rejected_count(), "result", "rejected"}};
   for (size_t kind = 0; kind < kHintKindNames.size(); ++kind) {
     values.push_back({"hints_received", "Hints received from trackers and other filters",
                       received_hint_counts_.at(kind).get(), "kind", kHintKindNames.at(kind)});

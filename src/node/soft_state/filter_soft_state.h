@@ -7,6 +7,7 @@
 #include "filter/counters.h"
 #include "filter/fragments/fragment_exchange.h"
 #include "filter/limits/usage_exchange.h"
+#include "filter/queries/probe_reply_receiver.h"
 #include "filter/shared_state.h"
 #include "node/soft_state/soft_state_handler.h"
 #include "node/workers/packet_plane.h"
@@ -54,6 +55,7 @@ class FilterSoftState final : public SoftStateHandler {
   enum class Handover : uint8_t { kIdle, kRequested, kAnnounced };
 
   void send_new_flows(const soft_state::Context& context);
+  void send_recent_replies(NodeId target, const soft_state::Context& context) const;
   void announce_route_change(bool is_drain, const soft_state::Context& context);
   void advance_route_changes(const soft_state::Context& context);
 
@@ -66,6 +68,7 @@ class FilterSoftState final : public SoftStateHandler {
   soft_state::RouteAnnouncer announcer_;
   filter::UsageExchange usage_exchange_{state_.rate_meter, state_.site_limits};
   filter::FragmentExchange fragment_exchange_{state_.fragment_buffer};
+  filter::ProbeReplyReceiver probe_reply_receiver_{state_};
   bool was_serving_ = false;
   bool is_loading_ = true;
   std::atomic<Handover> handover_ = Handover::kIdle;

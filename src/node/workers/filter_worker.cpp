@@ -74,13 +74,25 @@ void FilterWorker::sweep_fragments(const BatchView& view) {
     const auto end =
         std::ranges::find_if(remaining, [&](const auto& group) { return group.next_hop != context_.next_hop; });
     process_verdicts(filter_.classify_fragment_groups({remaining.begin(), end}, context_), view);
-    send_output();
+    send_output(*view.cluster);
     remaining = {end, remaining.end()};
   }
   if (fragment_buffer_.has_queued_notices()) soft_state_queues_.wakeup.notify();
 }
 
-void FilterWorker::send_output() {
+void FilterWorker::reserve_output(size_t added_count) {
+  if (output_.size() >= output_count_ + added_count) return;
+  output_.resize(2 * (output_count_ + added_count));
+  output_flow_hashes_.resize(output_.size());
+}
+
+void FilterWorker::send_output(const ClusterConfig& cluster) {
+  filter_.get_query_responder().take_packets([&](const filter::GeneratedPacket& packet) {
+    set_mac_addresses(packet.datagram.data(), cluster.next_hop_mac, cluster.filter_mac);
+    reserve_output(1);
+    output_[output_count_] = packet.datagram;
+    output_flow_hashes_[output_count_++] = static_cast<uint32_t>(packet.flow_hash);
+  });
   if (output_count_ != 0) {
     port_->send_flows({output_.data(), output_count_}, {output_flow_hashes_.data(), output_count_}, context_.next_hop);
     send_failure_count_.set(port_->get_counters().send_failure_count);
@@ -117,7 +129,7 @@ void FilterWorker::process_run(std::span<const Datagram> datagrams, const BatchV
       process_verdicts(filter_.classify_batch({batch.data(), std::exchange(batch_size, 0)}, context_), view);
   }
   if (batch_size != 0) process_verdicts(filter_.classify_batch({batch.data(), batch_size}, context_), view);
-  send_output();
+  send_output(*view.cluster);
 }
 
 void FilterWorker::process_verdicts(std::span<const filter::Verdict> verdicts, const BatchView& view) {
@@ -141,10 +153,7 @@ void FilterWorker::process_verdicts(std::span<const filter::Verdict> verdicts, c
 [[gnu::noinline]] void FilterWorker::append_output(const ClusterConfig& cluster) {
   const std::span<const ByteView> datagrams = filter_.get_datagrams();
   const std::span<const uint32_t> forwarded = filter_.get_forwarded_indexes();
-  if (output_.size() < output_count_ + datagrams.size()) {
-    output_.resize(2 * (output_count_ + datagrams.size()));
-    output_flow_hashes_.resize(output_.size());
-  }
+  reserve_output(datagrams.size());
   if (filter_.has_fragments()) {
     for (const size_t index : forwarded) {
       if (filter_.is_fragment(index)) output_hasher_.record_fragment(filter_.get_addresses(index), context_.now);

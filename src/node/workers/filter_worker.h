@@ -59,8 +59,9 @@ class FilterWorker {
   void process_verdicts(std::span<const filter::Verdict> verdicts, const BatchView& view);
   void append_output(const ClusterConfig& cluster);
   void sweep_fragments(const BatchView& view);
-  /// Sends to `context_.next_hop`.
-  void send_output();
+  void reserve_output(size_t added_count);
+  /// Sends it to `context_.next_hop`, with the packets that the query cache has generated.
+  void send_output(const ClusterConfig& cluster);
 
   std::unique_ptr<DatagramPort> port_;
   InputAgeMonitor input_age_monitor_;

@@ -55,7 +55,7 @@ const std::vector<Case> kOwnCases{
     {"turn.pcap", "turn", 3478, 52522, "query", kNone, kNone, kNone},
     {"turn.pcap", "turn", 3478, 52506, kJoin, kStrong, kMature, kNone},
     {"turn.pcap", "turn", 3478, 56329, kJoin, kStrong, kMature, kNone},
-    {"webrtc.pcap", "nethernet", 45352, 48293, "admitted established", kStrong, kMature, kWeak},  // Chromium
+    {"webrtc.pcap", "nethernet", 45352, 48293, kJoin, kStrong, kStrong, kStrong},  // Chromium
 };
 
 const std::vector<Case> kPublicCases{

@@ -92,7 +92,7 @@ function renderTotals(nodes, filters) {
       sumCounter(label, filters, (counters) => sumValues(names, (name) => counters[name]));
   const received = sumNamed("Received", "packets_received");
   const forwarded = sumNamed("Forwarded", "packets_forwarded");
-  const stopped = sumNamed("Stopped", "packets_dropped", "packets_challenged");
+  const stopped = sumNamed("Stopped", "packets_dropped", "packets_challenged", "packets_answered");
   // Three rates that are rounded separately could differ from their sum by one.
   if (received.rate !== null) received.rate = Math.round(forwarded.rate) + Math.round(stopped.rate);
   const losses = [
@@ -174,7 +174,7 @@ function renderAttacks(attacks, activeCount, filters) {
 }
 
 function renderDrops(filters) {
-  const drops = [sumCounter("challenged", filters, (counters) => counters.packets_challenged)];
+  const drops = ["challenged", "answered"].map((name) => sumCounter(name, filters, (counters) => counters[`packets_${name}`] ?? 0));
   for (const [counter, suffix] of [["dropped", ""], ["would_drop", " (observe mode: forwarded)"]]) {
     const reasons = [...filterProcesses.values()].flatMap((node) => Object.keys(node.counters[counter] ?? {}));
     for (const reason of new Set(reasons)) {

@@ -1,0 +1,329 @@
+#include <gmock/gmock.h>
+
+#include "filter/queries/probe_reply_receiver.h"
+#include "packet/parser.h"
+#include "test_filter.h"
+
+namespace seawall::filter {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace std::string_literals;
+using testing::Optional;
+
+const std::string kHeader = "\xff\xff\xff\xff";
+const std::string kInfoRequest = kHeader + "TSource Engine Query\0"s;
+const std::string kMagic = "\x00\xff\xff\x00\xfe\xfe\xfe\xfe\xfd\xfd\xfd\xfd\x12\x34\x56\x78"s;
+const std::string kGetInfo = kHeader + "getinfo xyz";
+const std::string kHandshake = "\xfe\xfd\x09SESS";
+
+std::string make_ping(const std::string& time) { return "\x01" + time + kMagic + "CLIENTID"; }
+
+std::string encode_cookie(const std::string& decimal_text) {
+  std::array<uint8_t, 4> bytes{};
+  store_big_endian_32(bytes.data(), std::stoi(decimal_text));
+  return {bytes.begin(), bytes.end()};
+}
+
+/// A filter, and a server that speaks every shipped query protocol. The mirror has no delay.
+class QuerySite : public TestFilter {
+ public:
+  using TestFilter::TestFilter;
+
+  /// Returns what `client` receives for `payload`, from the filter or from the server.
+  std::optional<std::string> send_query(const Endpoint& client, const std::string& payload) {
+    PacketSpec spec = make_udp(client.address, client.port, server.address, server.port);
+    spec.payload = to_byte_view(payload);
+    const Bytes datagram = build_datagram(spec);
+    const Verdict verdict = classify_datagram(datagram);
+    ++reason_counts[verdict.reason];
+    std::optional<std::string> reply;
+    if (verdict.is_forwarded()) reply = run_server(payload);
+    if (verdict.reason == Reason::kChallenged) {
+      Bytes challenge = datagram;
+      const size_t size = state.challenge.write_challenge(parse(datagram), table.get_clock().tick, challenge);
+      reply = to_string_view(challenge).substr(size - 9, 9);
+    }
+    filter.get_query_responder().take_packets([&](const GeneratedPacket& generated) {
+      const Packet packet = parse(generated.datagram);
+      const std::string text(to_string_view(packet.get_payload()));
+      if (is_probe_address(packet.source)) {
+        last_probe = {{packet.source, packet.destination, packet.source_port, packet.destination_port},
+                      {text.begin(), text.end()}};
+        if (const auto probe_reply = run_server(text)) report_reply(last_probe.key, *probe_reply);
+        return;
+      }
+      EXPECT_EQ((Endpoint{packet.source, packet.source_port}), server);
+      EXPECT_EQ((Endpoint{packet.destination, packet.destination_port}), client);
+      reflected_byte_count += packet.ip_length;
+      reply = text;
+    });
+    return reply;
+  }
+
+  void report_reply(const SessionKey& key, const std::string& payload) {
+    receiver.receive_reply({key, {payload.begin(), payload.end()}}, *context.rules, context.now);
+  }
+
+  /// Sends 20,000 queries per second, from `get_source(number)`.
+  void send_flood(const std::string& payload, Duration duration,
+                  const std::function<Address(uint32_t)>& get_source = make_random_address) {
+    reason_counts.clear();
+    reflected_byte_count = 0;
+    for (const Instant end = context.now + duration; context.now < end; context.now += 50us) {
+      table.set_clock({Tick{static_cast<uint32_t>(context.now.time_since_epoch() / kTickDuration)}});
+      ++packet_number_;
+      send_query({get_source(packet_number_), static_cast<uint16_t>(20'000 + packet_number_ % 30'000)}, payload);
+    }
+  }
+
+  static Address make_random_address(uint32_t number) { return make_spoofed_address(number * 2'654'435'761U >> 8); }
+
+  ProbeReplyReceiver receiver{state};
+  Endpoint server{kServer, kGamePort};
+  std::string server_name = "first";
+  bool is_server_running = true;
+  bool has_a2s_challenge = true;
+  Duration reply_interval = 0s;  ///< The server drops the queries that come sooner after its last reply.
+  ProbeReply last_probe;
+  std::map<Reason, int> reason_counts;
+  int64_t reflected_byte_count = 0;
+
+ private:
+  static Packet parse(ByteView datagram) {
+    Packet packet{};
+    EXPECT_EQ(parse_datagram(datagram, packet), ParseResult::kOk);
+    return packet;
+  }
+
+  std::optional<std::string> run_server(const std::string& query) {
+    if (!is_server_running || context.now < next_reply_time_) return std::nullopt;
+    next_reply_time_ = context.now + reply_interval;
+    if (query.starts_with(kHeader + "getinfo ")) {
+      return kHeader + "infoResponse\n\\challenge\\" + query.substr(12) + "\\hostname\\" + server_name;
+    }
+    if (query.starts_with("\x01")) return "\x1c" + query.substr(1, 8) + "SERVERID" + kMagic + server_name;
+    if (query.starts_with("\xfe\xfd\x09")) return "\x09" + query.substr(3, 4) + "-5\0"s;
+    if (query.starts_with("\xfe\xfd\x00"s) && query.substr(7, 4) == "\xff\xff\xff\xfb") {
+      return "\0"s + query.substr(3, 4) + (query.size() == 15 ? "splitnum\0\x80\0"s : "") + server_name;
+    }
+    if (!query.starts_with(kInfoRequest) && !query.starts_with(kHeader + "U")) return std::nullopt;
+    if (has_a2s_challenge && !query.ends_with("COOK")) return kHeader + "ACOOK";
+    return kHeader + (query[4] == 'U' ? "D" : "I") + server_name;
+  }
+
+  uint32_t packet_number_ = 0;
+  Instant next_reply_time_;
+};
+
+const Endpoint kBrowser{kPlayer, 40'000};
+
+TEST(QueryCache, LeavesQueriesWithinTheBudgetToTheServer) {
+  QuerySite site("[limits.default]\nquery_packets_per_second = 25_000");
+  site.send_flood(kGetInfo, 2s);
+  EXPECT_EQ(site.reason_counts[Reason::kQuery], 40'000);
+  EXPECT_EQ(site.filter.get_query_responder().get_probe_count(), 0);
+}
+
+TEST(QueryCache, CopiesTheQuerysOwnBytesIntoTheReply) {
+  QuerySite site;
+  site.send_flood(kGetInfo, 500ms);
+  site.is_server_running = false;
+  const std::string head = kHeader + "infoResponse\n\\challenge\\";
+  EXPECT_THAT(site.send_query(kBrowser, kHeader + "getinfo 0123456789ab\n"),
+              Optional(head + "0123456789ab\\hostname\\first"));
+  EXPECT_THAT(site.send_query(kBrowser, kHeader + "getinfo"), Optional(head + "\\hostname\\first"));
+  EXPECT_THAT(site.send_query(kBrowser, make_ping("TIMETIME")), Optional("\x1c"
+                                                                         "TIMETIMESERVERID" +
+                                                                         kMagic + "first"));
+  EXPECT_EQ(site.send_query(kBrowser, kHeader + "getinfoext 1"), std::nullopt);
+  EXPECT_EQ(site.send_query(kBrowser, kHeader + "getinfo " + std::string(1000, 'x')), std::nullopt);
+}
+
+TEST(QueryCache, AnswersForAnIpv6Server) {
+  QuerySite site("[[protected]]\nprefix = '2001:db8:5::/48'\nservices = ['udp/27015:raknet']");
+  site.server.address = parse_address("2001:db8:5::1");
+  site.send_flood(make_ping("FLOODING"), 500ms,
+                  [](uint32_t number) { return Address{0x3fffULL << 48 | uint64_t{number} << 16, 1}; });
+  site.is_server_running = false;
+  EXPECT_THAT(site.send_query({parse_address("2001:db8:c::7"), 40'000}, make_ping("TIMETIME")),
+              Optional(testing::StartsWith("\x1c"
+                                           "TIMETIME")));
+}
+
+TEST(QueryCache, AnswersA2sAfterOneChallengeAndReflectsNothing) {
+  QuerySite site;
+  site.send_flood(kInfoRequest, 1s);
+  site.send_flood(kInfoRequest, 8s);
+  EXPECT_EQ(site.reflected_byte_count, 0);
+  const std::string cookie = site.send_query(kBrowser, kInfoRequest).value().substr(5);
+  EXPECT_THAT(site.send_query(kBrowser, kInfoRequest + cookie), Optional(kHeader + "Ifirst"));
+  EXPECT_THAT(site.send_query(kBrowser, kHeader + "U" + cookie), Optional(kHeader + "Dfirst"));
+  EXPECT_THAT(site.send_query({kPlayer, 40'001}, kInfoRequest + cookie), Optional(testing::StartsWith(kHeader + "A")));
+}
+
+TEST(QueryCache, AnswersA2sAtOnceIfTheServerDoes) {
+  QuerySite site;
+  site.has_a2s_challenge = false;
+  site.send_flood(kInfoRequest, 500ms);
+  site.is_server_running = false;
+  EXPECT_THAT(site.send_query(kBrowser, kInfoRequest), Optional(kHeader + "Ifirst"));
+}
+
+TEST(QueryCache, AnswersMinecraftOnlyWithItsOwnCookie) {
+  QuerySite site;
+  site.send_flood(kHandshake, 500ms);
+  site.is_server_running = false;
+  const std::string challenge = site.send_query(kBrowser, kHandshake).value();
+  ASSERT_THAT(challenge, testing::StartsWith("\x09SESS"));
+  const std::string request = "\xfe\xfd\x00SESS"s + encode_cookie(challenge.substr(5));
+  EXPECT_THAT(site.send_query(kBrowser, request), Optional("\0SESSfirst"s));
+  EXPECT_EQ(site.send_query({kPlayer, 40'001}, request), std::nullopt);
+  site.context.now += 1500ms;  // The flood has ended, but the server would not accept that cookie.
+  EXPECT_THAT(site.send_query(kBrowser, request + "\0\0\0\0"s), Optional("\0SESSsplitnum\0\x80\0first"s));
+}
+
+TEST(QueryCache, FollowsTheServerAndStopsAnsweringForADeadOne) {
+  QuerySite site;
+  site.reply_interval = 100ms;
+  site.push_rules("[[server]]\naddress = '203.0.113.10'\nservices = ['udp/27015:quake3']");
+  site.send_flood(kGetInfo, 500ms);
+  site.server_name = "second";
+  site.send_flood(kGetInfo, 2100ms);
+  EXPECT_EQ(site.reason_counts[Reason::kAnswered], 42'000);
+  EXPECT_THAT(site.send_query(kBrowser, kGetInfo), Optional(testing::EndsWith("second")));
+
+  site.is_server_running = false;
+  site.send_flood(kGetInfo, ReplyCache::kLifetime);
+  site.send_flood(kGetInfo, 1s);
+  EXPECT_EQ(site.reason_counts[Reason::kAnswered], 0);
+  EXPECT_GT(site.reason_counts[Reason::kQuery], 1000);
+
+  site.is_server_running = true;  // The flood takes every reply of this server, except in a pause.
+  site.send_flood(kGetInfo, 4500ms);
+  site.send_flood(kGetInfo, 1s);
+  EXPECT_EQ(site.reason_counts[Reason::kAnswered], 20'000);
+}
+
+TEST(QueryCache, AReturningFilterAnswersAtOnceButNoLongerThanTheOthers) {
+  QuerySite running;
+  running.send_flood(kGetInfo, 1500ms);
+  QuerySite returning;
+  returning.is_server_running = false;
+  returning.context.now = returning.context.share_start = running.context.now;
+  returning.table.set_clock(running.table.get_clock());
+  for (const ProbeReply& reply : running.receiver.list_recent_replies(running.context.now)) {
+    returning.receiver.receive_reply(reply, *returning.context.rules, returning.context.now);
+  }
+  returning.send_flood(kGetInfo, 1s);
+  EXPECT_GE(returning.reason_counts[Reason::kAnswered], 19'995);
+  EXPECT_THAT(returning.send_query(kBrowser, kInfoRequest), Optional(testing::StartsWith(kHeader + "A")));
+  returning.send_flood(kGetInfo, 2800ms);
+  EXPECT_EQ(returning.send_query(kBrowser, kGetInfo), std::nullopt);
+}
+
+TEST(QueryCache, BoundsTheBytesToOneAddressAndToOneNetwork) {
+  const Address victim = parse_address("192.0.2.77");
+  QuerySite site;
+  site.send_flood(kGetInfo, 500ms);
+  site.send_flood(kGetInfo, 4s, [&](uint32_t /*number*/) { return victim; });
+  EXPECT_LE(site.reflected_byte_count, 8 * 8000 + 100);
+  EXPECT_EQ(site.reason_counts[Reason::kAnswered] + site.reason_counts[Reason::kReflectionLimit], 80'000);
+  EXPECT_NE(site.send_query({parse_address("192.0.2.78"), 40'000}, kGetInfo), std::nullopt);
+
+  site.send_flood(kGetInfo, 4s, [](uint32_t number) { return Address::from_ipv4(0xc6120000 + number % 256); });
+  EXPECT_THAT(site.reflected_byte_count, testing::AllOf(testing::Gt(4 * 128'000), testing::Le(8 * 128'000 + 100)));
+  EXPECT_NE(site.send_query(kBrowser, kGetInfo), std::nullopt);
+  EXPECT_EQ(site.send_query({kPlayer, 19}, kGetInfo), std::nullopt);
+}
+
+TEST(QueryCache, RanksQueriesAboveTheSitesLimit) {
+  QuerySite site("[site]\nquery_reply_bytes_per_second = 200_000");
+  site.context.filters_in_use = 2;
+  site.send_flood(kGetInfo, 4s);
+  EXPECT_THAT(site.reflected_byte_count, testing::AllOf(testing::Gt(3 * 100'000), testing::Le(5 * 100'000)));
+  int answered_count = 0;
+  for (uint32_t number = 0; number < 10; ++number) {
+    const Endpoint browser{Address::from_ipv4(0xc6120000 + number), 40'000};
+    for (int attempt = 0; attempt < 3; ++attempt) {
+      const bool is_answered = site.send_query(browser, kGetInfo).has_value();
+      answered_count += static_cast<int>(is_answered);
+      if (is_answered) break;
+      site.send_flood(kGetInfo, 500ms);
+    }
+  }
+  EXPECT_EQ(answered_count, 10);
+}
+
+TEST(QueryCache, ALightFloodKeepsItsRepliesBesideAHeavyOne) {
+  const KeyedHash hash{HashKey{}};
+  ReflectionLimiter limiter(hash);
+  TokenBucket heavy_share{};
+  TokenBucket light_share{};
+  int light_count = 0;
+  for (uint32_t number = 0; number < 1'000'000; ++number) {  // 200 MB per second, for 2 s.
+    const bool is_light = number % 40 == 0;
+    const auto result =
+        limiter.charge_reply({QuerySite::make_random_address(number), 400}, is_light ? light_share : heavy_share, {}, 1,
+                             number * kBucketSecond / 500'000);
+    light_count += static_cast<int>(is_light && result == ReflectionLimiter::Result::kAllowed);
+  }
+  EXPECT_EQ(light_count, 25'000);
+}
+
+TEST(QueryCache, AcceptsOnlyTheReplyToAProbe) {
+  QuerySite site("[[server]]\naddress = '203.0.113.10'\nservices = ['udp/27015-27016:raknet']");
+  site.is_server_running = false;
+  site.send_flood(make_ping("FLOODING"), 500ms);
+  const SessionKey key = site.last_probe.key;
+  const Bytes probe = site.last_probe.payload;
+  const std::string reply = "\x1c" + std::string(&probe[1], &probe[9]) + "SERVERID" + kMagic;
+  std::array forged_keys{key, key, key, key};
+  forged_keys[0].remote_port ^= 1;
+  forged_keys[1].remote.low ^= 8;
+  forged_keys[2].server_port ^= 15;
+  forged_keys[3].server.low ^= 1;
+  for (const SessionKey& forged_key : forged_keys) site.report_reply(forged_key, reply);
+  site.report_reply(key,
+                    "\x1c"
+                    "NO NONCESERVERID" +
+                        kMagic);
+  EXPECT_EQ(site.receiver.get_accepted_count(), 0);
+  site.report_reply(key, reply);
+  EXPECT_EQ(site.receiver.get_accepted_count(), 1);
+
+  for (int guess = 0; guess < 20; ++guess) site.report_reply(forged_keys[0], reply);
+  site.report_reply(key, reply);
+  site.send_flood(make_ping("FLOODING"), 9s);
+  site.report_reply(key, reply);  // A replay.
+  EXPECT_EQ(site.receiver.get_accepted_count(), 1);
+  EXPECT_EQ(site.get_reason(make_udp(key.remote, key.remote_port)), Reason::kForgedSource);
+}
+
+TEST(QueryCache, NeverAnswersForTheNextCustomerOfAPort) {
+  const auto make_rules = [](const std::string& name) {
+    return "[[server]]\naddress = '203.0.113.10'\nservices = ['udp/27015']\nname = '" + name + "'";
+  };
+  QuerySite site(make_rules("alice"));
+  site.send_flood(kGetInfo, 500ms);
+  site.is_server_running = false;
+  for (const std::string name : {"alice", "bob"}) {
+    site.push_rules(make_rules(name));
+    site.receiver.apply_rules(*site.context.rules);
+    EXPECT_EQ(site.send_query(kBrowser, kGetInfo).has_value(), name == "alice");
+  }
+}
+
+TEST(QueryCache, SendsNothingWhereItIsOff) {
+  for (const std::string rules : {"[site]\nquery_reply_bytes_per_second = 0", "[modes]\n'203.0.113.10' = 'observe'",
+                                  "[limits.default]\nquery_packets_per_second = 0",
+                                  "[profiles.generic]\nexchange = true\nqueries = 'ffffffff'\ncached_queries = []"}) {
+    QuerySite site(rules);
+    site.send_flood(kGetInfo, 500ms);
+    EXPECT_EQ(site.reflected_byte_count, 0) << rules;
+    EXPECT_EQ(site.filter.get_query_responder().get_probe_count(), 0) << rules;
+  }
+}
+
+}  // namespace
+}  // namespace seawall::filter
