@@ -31,6 +31,7 @@ void BudgetCheck::check_counts(std::span<const uint64_t> counts, const Interval&
   const bool is_near_stall = history.is_near_stall(interval);
   for (size_t index = 0; index < buckets_.size(); ++index) {
     Bucket& bucket = buckets_[index];
+    if (counts[index] == bucket.count && bucket.level == 0) continue;
     const double rate = bucket.rate.normal + (may_lack_quorum ? bucket.rate.extra_without_quorum : 0);
     const auto arrival_count = static_cast<double>(counts[index] - std::exchange(bucket.count, counts[index]));
     bucket.level = std::max(0.0, bucket.level + arrival_count - rate * leak_seconds);

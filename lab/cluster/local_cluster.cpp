@@ -11,6 +11,7 @@
 #include "base/file.h"
 #include "base/file_descriptor.h"
 #include "io/socket_address.h"
+#include "io/thread/thread_priority.h"
 #include "lab/cluster/network_namespace.h"
 #include "lab/cluster/packet_loss.h"
 #include "lab/traffic/model/address_plan.h"
@@ -121,6 +122,8 @@ LocalCluster::LocalCluster(const Scenario& scenario, const ClusterDirectory& dir
     nodes_.emplace_back(node, directory, scenario.cluster.old_binary, exclude_other_workers(role.cores, node, config_));
     if (scenario.cluster.uses_warm_restarts) nodes_.back().retain_memory();
   }
+  // The lab's checks and polls run for milliseconds at a time, which would count as a filter's added delay.
+  if (!scenario.traffic.cores.empty()) set_cores_allowed(scenario.cluster.filters.cores, false);
   links_.add_routes(scenario, nodes_);
 }
 

@@ -11,7 +11,8 @@ namespace seawall::lab {
 /// A cluster on free loopback ports whose nodes are child processes of the lab.
 class LocalCluster {
  public:
-  /// Creates the cluster directory with `seawall init`. No node runs yet.
+  /// Creates the cluster directory with `seawall init`. No node runs yet. If the lab has cores of its own, the
+  /// calling thread and those that it starts no longer run on the filters' cores.
   LocalCluster(const Scenario& scenario, const ClusterDirectory& directory);
 
   /// Stops the whole cluster, and returns a description of each node that did not exit with code 0.

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "io/clock.h"
+#include "io/thread/thread_priority.h"
 #include "lab/checker/history.h"
 #include "lab/report/text.h"
 #include "lab/run/action_runner.h"
@@ -212,12 +213,13 @@ class Run {
   const Scenario& scenario_;
   const RunOptions& options_;
   const ClusterDirectory directory_;
+  const std::vector<unsigned> cpus_ = list_allowed_cores();  ///< Before `local_cluster_` reserves some.
   const std::unique_ptr<LocalCluster> local_cluster_;
   RunRecord record_;
   bool has_ramp_begun_ = false;
   std::atomic<Instant> timeline_start_{};
   Engine engine_;
-  StallDetector stall_detector_{engine_.get_checker()};
+  StallDetector stall_detector_{engine_.get_checker(), cpus_};
   EventLog log_;
   const RunContext context_;
   RulePusher pusher_;

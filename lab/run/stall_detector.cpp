@@ -29,8 +29,8 @@ void watch_cpu(Checker& checker, const std::stop_token& stop) {
 
 }  // namespace
 
-StallDetector::StallDetector(Checker& checker) {
-  for (const unsigned cpu : list_allowed_cores()) {
+StallDetector::StallDetector(Checker& checker, std::span<const unsigned> cpus) {
+  for (const unsigned cpu : cpus) {
     std::promise<bool> promise;
     std::future<bool> is_real_time = promise.get_future();
     threads_.emplace_back([&checker, cpu, promise = std::move(promise)](const std::stop_token& stop) mutable {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <thread>
 #include <vector>
 
@@ -13,7 +14,7 @@ namespace seawall::lab {
 /// Each CPU has a real-time thread that only sleeps, so the nodes' own load does not make it late.
 class StallDetector {
  public:
-  explicit StallDetector(Checker& checker);
+  StallDetector(Checker& checker, std::span<const unsigned> cpus);
 
   /// Returns false if the kernel refused SCHED_FIFO. An overloaded node would then look like a stall, so none is
   /// recorded.

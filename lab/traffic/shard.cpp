@@ -40,12 +40,18 @@ void Shard::run(const std::stop_token& stop) {
   uplink_.connect_to_nodes();
   while (!stop.stop_requested()) {
     run_batch();
-    const Instant batch_end = context_.now + context_.settings.batch_interval;
+    const Instant batch_end = get_next_batch_time();
     while (read_clock() < batch_end && attacker_.try_send_pooled_burst()) {
     }
     std::this_thread::sleep_for(batch_end - read_clock());
   }
   publish_statistics();
+}
+
+Instant Shard::get_next_batch_time() const {
+  const Duration interval = context_.settings.batch_interval;
+  const Duration phase = interval * context_.index / context_.settings.thread_count;
+  return context_.now + interval - (context_.now.time_since_epoch() - phase) % interval;
 }
 
 void Shard::run_batch() {
@@ -55,7 +61,10 @@ void Shard::run_batch() {
   interleaver_.begin_batch();
   receiver_.receive_packets();
   accountant_.handle_deliveries();
-  if (stage == Stage::kRamp || stage == Stage::kTimeline) {
+  const bool is_sending = stage == Stage::kRamp || stage == Stage::kTimeline;
+  // The players' packets leave at a random position among the bursts, and so meet the same queues as the flood.
+  const double leading_fraction = to_fraction(context_.random.draw());
+  if (is_sending) {
     joins_.send_packets();
     meter_.send_probes();
     departures_.send_packets();
@@ -63,11 +72,13 @@ void Shard::run_batch() {
     streams_.send_packets();
     accountant_.resend_lost_packets();
     attacker_.send_packets();
+    attacker_.send_bursts(leading_fraction);
   }
   if (stage == Stage::kFinishing) meter_.finish_samples();
   interleaver_.finish_batch();
   uplink_.flush_batches();
   joins_.finish_batch();
+  if (is_sending) attacker_.send_bursts(1 - leading_fraction);
   accountant_.retire_records();
   if (stage == Stage::kFinishing && !uplink_.has_records()) context_.site.exchanges[context_.index].is_finished = true;
   if (context_.now >= next_publication_) publish_statistics();

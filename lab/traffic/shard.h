@@ -17,6 +17,8 @@ class Shard {
   void run(const std::stop_token& stop);
 
  private:
+  /// The threads' batches begin at even distances. If they drifted, their bursts would at times coincide.
+  Instant get_next_batch_time() const;
   void run_batch();
   void begin_batch(Stage stage);
   void publish_statistics();

@@ -65,10 +65,18 @@ std::optional<Attacker::Flood> Attacker::make_flood(size_t phase_index) const {
 }
 
 void Attacker::send_packets() {
-  for (size_t phase_index = 0; phase_index < phases_.size(); ++phase_index) send_phase(phase_index);
+  for (size_t index = 0; index < phases_.size(); ++index) {
+    if (!phases_[index].flood) send_phase(index, 1);
+  }
 }
 
-void Attacker::send_phase(size_t phase_index) {
+void Attacker::send_bursts(double fraction) {
+  for (size_t index = 0; index < phases_.size(); ++index) {
+    if (phases_[index].flood) send_phase(index, fraction);
+  }
+}
+
+void Attacker::send_phase(size_t phase_index, double fraction) {
   const AttackPhase& phase = context_.settings.attacks[phase_index];
   const AttackTraits& traits = plan_.get_traits(phase_index);
   PhaseProgress& progress = phases_[phase_index];
@@ -76,7 +84,7 @@ void Attacker::send_phase(size_t phase_index) {
   const double flows_per_second = phase.packets_per_second / phase.packets_per_flow / shard_count;
   const size_t run_length = progress.flood ? progress.flood->burst_length : kRunLength;
   const size_t unit = progress.flood ? run_length : 1;
-  const double flow_share = flows_per_second * to_seconds(context_.get_active_step(phase.schedule));
+  const double flow_share = fraction * flows_per_second * to_seconds(context_.get_active_step(phase.schedule));
   const uint64_t unit_count = progress.flows.add(flow_share / static_cast<double>(unit));
   const uint64_t new_count = (unit_count - delegate_bursts(phase_index, unit_count)) * unit;
   if (new_count == 0) return;

@@ -13,7 +13,10 @@ class Attacker {
  public:
   Attacker(ShardContext& context, Uplink& uplink, Interleaver& interleaver, Mirror& mirror, Prober& prober);
 
+  /// Sends this batch's part of the attacks that are not sent in bursts.
   void send_packets();
+  /// Sends `fraction` of this batch's bursts.
+  void send_bursts(double fraction);
   /// Sends one burst that a late thread has left in a BurstPool. Returns false if there is none.
   bool try_send_pooled_burst();
   void handle_arrival(const Tag& tag);
@@ -42,7 +45,7 @@ class Attacker {
 
   std::optional<Flood> make_flood(size_t phase_index) const;
 
-  void send_phase(size_t phase_index);
+  void send_phase(size_t phase_index, double fraction);
   /// Returns how many of this batch's `burst_count` bursts were left to other threads.
   uint64_t delegate_bursts(size_t phase_index, uint64_t burst_count);
   /// Sends one packet each of `count` consecutive flows of this thread.

@@ -36,14 +36,15 @@ class FloodWriter {
   Run derive_run_with_avx2(uint64_t first_number, unsigned stride) const;
   Run derive_run_with_avx512(uint64_t first_number, unsigned stride) const;
   Frame make_ipv6_frame(const Run& run, size_t index) const;
-  void store_datagram(const Run& run, size_t index, uint8_t* datagram) const;
+  /// Stores the first `count` packets of `run` as IPv4.
+  template <bool IsTcp>
+  static void store_datagrams(const Run& run, size_t count, size_t datagram_size, uint8_t* datagram);
   uint32_t load_word(size_t offset) const { return load_big_endian_32(&head_[offset]); }
 
   const AttackPlan& plan_;
   TagCodec tags_;
   uint8_t phase_index_;
   bool is_reflection_;
-  bool has_ipv6_;
   Frame frame_;  ///< An IPv4 packet of the phase whose tuple, secret and tag are zero.
   std::array<uint8_t, kFrameHeadSize> head_{};
 };

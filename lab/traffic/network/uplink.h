@@ -51,7 +51,7 @@ class Uplink {
     return context_.site.tags.encode({.source = static_cast<uint8_t>(context_.index), .number = sequence});
   }
   bool has_records() const { return !records_.empty(); }
-  /// Removes the records sent before `limit`, and passes each to `handle`. The batches must be flushed.
+  /// Removes the records sent before `limit`, and passes each to `handle`. No batch may hold a record.
   template <typename Handle>
   void retire_records(Instant limit, const Handle& handle) {
     for (; !records_.empty() && records_.front().get_send_interval().end < limit; ++first_sequence_) {

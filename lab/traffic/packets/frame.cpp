@@ -128,6 +128,12 @@ void write_udp_fields(const Frame& frame, uint32_t segment_size, WordWriter& wri
   if (has_token) writer.write_double(frame.flow.secret + frame.number_error);
 }
 
+bool is_addressed_to_server(ByteView datagram) {
+  constexpr size_t kDestinationOffset = kDatagramIpOffset + 16;
+  return datagram.size() >= kDestinationOffset + sizeof(uint32_t) && datagram[kDatagramIpOffset] >> 4 == 4 &&
+         kProtectedIpv4Prefix.contains(Address::from_ipv4(load_big_endian_32(&datagram[kDestinationOffset])));
+}
+
 }  // namespace
 
 [[gnu::flatten]] void write_frame(const Frame& frame, uint8_t* datagram) {
@@ -182,6 +188,8 @@ uint32_t hash_ip_packet(ByteView datagram) {
 }
 
 std::optional<Challenge> read_challenge(ByteView datagram) {
+  // Nearly every datagram is for a server, which its destination's first bytes show without parsing.
+  if (is_addressed_to_server(datagram)) return std::nullopt;
   Packet packet{};
   if (parse_datagram(datagram, packet) != ParseResult::kOk || packet.protocol != kProtocolTcp || !packet.has_ports()) {
     return std::nullopt;

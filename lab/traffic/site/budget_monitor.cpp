@@ -1,6 +1,10 @@
 #include "lab/traffic/site/budget_monitor.h"
 
 #include <fmt/core.h>
+
+#include <algorithm>
+#include <numeric>
+
 #include "lab/traffic/model/address_plan.h"
 
 namespace seawall::lab {
@@ -127,35 +131,48 @@ void BudgetMonitor::add_server_budget(const std::string& unit, std::vector<size_
                       BudgetCheck(unit, rates, describe, read_clock())});
 }
 
+void BudgetMonitor::collect_arrivals() {
+  arrivals_.resize(site_.settings.attacks.size());
+  for (size_t phase_index = 0; phase_index < arrivals_.size(); ++phase_index) {
+    if (site_.attacks.get_traits(phase_index).is_forbidden) continue;
+    std::vector<uint64_t>& sums = arrivals_[phase_index];
+    sums.assign(size_t{2} * site_.settings.attacks[phase_index].servers.count, 0);
+    for (const ShardExchange& exchange : site_.exchanges) {
+      for (size_t index = 0; const std::atomic<uint64_t>& count : exchange.attack_arrivals[phase_index]) {
+        sums[index++] += count.load(std::memory_order_relaxed);  // Ordered by received_until.
+      }
+    }
+  }
+  new_flow_count_ = 0;
+  for (const ShardExchange& exchange : site_.exchanges) new_flow_count_ += exchange.new_flow_arrivals;
+}
+
 std::vector<uint64_t> BudgetMonitor::count_arrivals(const Budget& budget) const {
+  if (budget.measure == Measure::kNewFlows) return {new_flow_count_};
   const bool is_site = budget.servers.count == 0;
   std::vector<uint64_t> counts(is_site ? 1 : 2 * budget.servers.count);
-  if (budget.measure == Measure::kNewFlows) {
-    for (const ShardExchange& exchange : site_.exchanges) counts[0] += exchange.new_flow_arrivals;
-  }
   for (const size_t phase_index : budget.phase_indexes) {
-    const size_t offset = 2 * (site_.settings.attacks[phase_index].servers.first - budget.servers.first);
-    Frame frame = site_.attacks.make_frame({true, static_cast<uint8_t>(phase_index)});
-    frame.flow.is_ipv6 = false;
-    const uint64_t cost = budget.measure == Measure::kBytes ? get_ip_size(frame) : 1;
-    for (const ShardExchange& exchange : site_.exchanges) {
-      for (size_t index = offset; const std::atomic<uint64_t>& count : exchange.attack_arrivals[phase_index]) {
-        counts[is_site ? 0 : index++] += cost * count.load(std::memory_order_relaxed);  // Ordered by received_until.
-      }
+    const std::vector<uint64_t>& sums = arrivals_[phase_index];
+    if (is_site) {
+      Frame frame = site_.attacks.make_frame({true, static_cast<uint8_t>(phase_index)});
+      frame.flow.is_ipv6 = false;
+      counts[0] += (budget.measure == Measure::kBytes ? get_ip_size(frame) : 1) * std::reduce(sums.begin(), sums.end());
+    } else {
+      uint64_t* first = &counts[size_t{2} * (site_.settings.attacks[phase_index].servers.first - budget.servers.first)];
+      std::transform(sums.begin(), sums.end(), first, first, std::plus());
     }
   }
   return counts;
 }
 
 void BudgetMonitor::check_budgets(Findings& findings) {
+  const Instant received_until = site_.get_received_until();
+  if (received_until == Instant()) return;
+  collect_arrivals();
+  const Interval counted{received_until, read_clock()};
   std::shared_ptr<const History> history;
-  for (Budget& budget : budgets_) {
-    const Instant received_until = site_.get_received_until();
-    if (received_until == Instant()) return;
-    const std::vector<uint64_t> counts = count_arrivals(budget);
-    site_.checker.refresh_snapshot(history);
-    budget.check.check_counts(counts, {received_until, read_clock()}, *history, findings);
-  }
+  site_.checker.refresh_snapshot(history);
+  for (Budget& budget : budgets_) budget.check.check_counts(count_arrivals(budget), counted, *history, findings);
 }
 
 }  // namespace seawall::lab

@@ -37,10 +37,14 @@ class BudgetMonitor {
   void add_closed_port_budget();
   void add_site_budgets();
   void add_server_budget(const std::string& unit, std::vector<size_t> phase_indexes, const RateFunction& get_rate);
+  /// Sums the threads' counts, once for all budgets.
+  void collect_arrivals();
   std::vector<uint64_t> count_arrivals(const Budget& budget) const;
 
   const Site& site_;
   std::vector<Budget> budgets_;
+  std::vector<std::vector<uint64_t>> arrivals_;  ///< As ShardExchange::attack_arrivals.
+  uint64_t new_flow_count_ = 0;
 };
 
 }  // namespace seawall::lab

@@ -14,7 +14,7 @@ namespace {
   const rlimit no_real_time{};
   if (setrlimit(RLIMIT_RTPRIO, &no_real_time) != 0 || (geteuid() == 0 && setuid(kNobody) != 0)) _exit(2);
   Checker checker(make_loopback_cluster(3, 4, 20'000), {}, read_clock);
-  _exit(StallDetector(checker).is_active() ? 1 : 0);
+  _exit(StallDetector(checker, std::array{0U}).is_active() ? 1 : 0);
 }
 
 TEST(StallDetectorDeathTest, IsInactiveWithoutRealTimePriority) {
