@@ -11,6 +11,7 @@
 #include "base/file.h"
 #include "base/version.h"
 #include "io/thread/thread_heap.h"
+#include "lab/agent/agent.h"
 #include "lab/report/html.h"
 #include "lab/report/report.h"
 #include "lab/report/text.h"
@@ -36,6 +37,9 @@ struct CommandLine {
   fs::path old_binary;
   fs::path new_binary;
   bool keeps_files = false;
+  uint16_t agent_port = 0;
+  std::string agent_address;
+  std::string lab_address;
 };
 
 /// Returns the first of `candidates` that is set.
@@ -52,6 +56,7 @@ Scenario prepare_scenario(const CommandLine& command) {
   }
   Scenario scenario = load_scenario(command.scenario_path, options);
   validate_expectations(scenario);
+  scenario.traffic.agent_port = command.agent_port;
   ClusterSettings& cluster = scenario.cluster;
   cluster.old_binary = choose_binary({command.old_binary, cluster.old_binary, get_program_directory() / "seawall"});
   cluster.new_binary = choose_binary({command.new_binary, cluster.new_binary, cluster.old_binary});
@@ -152,11 +157,24 @@ int run_command_line(int argument_count, char** arguments) {
   run.add_option("--report", command.report_path, "Writes the report as JSON")->type_name("FILE");
   run.add_option("--html", command.html_path, "Writes the report as one web page")->type_name("FILE");
   run.add_flag("--keep", command.keeps_files, "Keeps the cluster's files and logs even if the run passes");
+  run.add_option("--agent-port", command.agent_port, "Sends through the agent at this port of each node's machine")
+      ->check(CLI::Range(1, 65535))
+      ->needs("--cluster");
   add_scenario_options(*app.add_subcommand("check", "Validate a scenario without running it"), command);
+  CLI::App& agent = *app.add_subcommand("agent", "Play the router and the next hop for this machine's nodes");
+  agent.add_option("--cluster", command.cluster_directory, "The cluster directory")->type_name("DIR")->required();
+  agent.add_option("--listen", command.agent_address, "The address of the nodes' peer_address, and any port")
+      ->type_name("HOST:PORT")
+      ->required();
+  agent.add_option("--lab", command.lab_address, "The only address that may connect")->type_name("HOST")->required();
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageExitCode;
+  }
+  if (agent.parsed()) {
+    run_agent(load_cluster_config(ClusterDirectory{command.cluster_directory}.get_config_path()),
+              parse_endpoint(command.agent_address), parse_address(command.lab_address));
   }
   if (run.parsed()) return run_and_report(command) ? 0 : kFailureExitCode;
   check_scenario(command);

@@ -14,7 +14,9 @@ using namespace std::chrono_literals;
 class Engine::Implementation {
  public:
   Implementation(TrafficSettings settings, const ClusterConfig& cluster) : site(std::move(settings), cluster) {
-    for (auto& port : open_next_hop(site)) {
+    auto ports = open_next_hop(site);
+    const Endpoint next_hop = ports.front()->get_local_endpoint();
+    for (auto& port : ports) {
       shards_.push_back(std::make_unique<Shard>(site, shards_.size(), std::move(port)));
     }
     for (size_t index = 0; index < shards_.size(); ++index) {
@@ -24,6 +26,12 @@ class Engine::Implementation {
         // The load must not yield to the nodes that it loads.
         configure_thread("lab-shard", ThreadPriority::kPacket);
         shards_[index]->run(stop);
+      });
+    }
+    if (site.agents) {
+      start_thread([this, next_hop](const std::stop_token& stop) {
+        configure_thread("lab-agents", ThreadPriority::kControl);
+        site.agents.value().run(next_hop, stop);
       });
     }
     start_thread([this](const std::stop_token& stop) {

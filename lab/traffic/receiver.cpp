@@ -1,6 +1,7 @@
 #include "lab/traffic/receiver.h"
 
 #include <linux/filter.h>
+#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include "base/error.h"
@@ -32,11 +33,10 @@ bool is_query_probe(ByteView datagram) {
 
 std::vector<std::unique_ptr<DatagramPort>> open_next_hop(const Site& site) {
   const unsigned count = site.settings.thread_count;
-  auto ports = open_udp_port_group({.local = site.cluster.next_hop,
-                                    .offloads = site.settings.use_offloads,
-                                    .timestamps = true,
-                                    .buffer_bytes = kSocketBufferSize},
-                                   count);
+  const Endpoint local = site.agents ? Endpoint{Address::from_ipv4(INADDR_LOOPBACK), 0} : site.cluster.next_hop;
+  auto ports = open_udp_port_group(
+      {.local = local, .offloads = site.settings.use_offloads, .timestamps = true, .buffer_bytes = kSocketBufferSize},
+      count);
   if (count == 1) return ports;  // A single socket has no SO_REUSEPORT group.
   // The default hash of the outer addresses would divide a few filters unevenly.
   std::array<sock_filter, 3> instructions{
@@ -45,7 +45,7 @@ std::vector<std::unique_ptr<DatagramPort>> open_next_hop(const Site& site) {
        {BPF_RET | BPF_A, 0, 0, 0}}};
   const sock_fprog program{instructions.size(), instructions.data()};
   if (setsockopt(ports[0]->get_descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof(program)) != 0) {
-    throw_system_error("cannot set SO_ATTACH_REUSEPORT_CBPF on the next hop {}", to_string(site.cluster.next_hop));
+    throw_system_error("cannot set SO_ATTACH_REUSEPORT_CBPF on the next hop {}", to_string(local));
   }
   return ports;
 }

@@ -8,7 +8,8 @@
 
 namespace seawall::lab {
 
-/// Opens one socket per lab thread at the cluster's next hop. The kernel spreads its packets evenly over them.
+/// Opens one socket per lab thread at the cluster's next hop, or on loopback if agents play that. The kernel spreads
+/// its packets evenly over them.
 std::vector<std::unique_ptr<DatagramPort>> open_next_hop(const Site& site);
 
 /// Reads what the filters forward to one thread's socket, and passes each packet to the thread that sent it.

@@ -43,7 +43,7 @@ std::optional<Attacker::Flood> Attacker::make_flood(size_t phase_index) const {
     return std::nullopt;
   }
   const size_t datagram_size = Uplink::get_padded_size(kDatagramIpOffset + phase.packet_size);
-  const size_t segment_count = uplink_.get_segment_count(datagram_size);
+  const size_t segment_count = Uplink::get_segment_count(settings, datagram_size);
   const auto count_kernel_packets = [&](double seconds, size_t count_max) {
     return std::min(static_cast<size_t>(phase.packets_per_second * seconds) / segment_count, count_max);
   };
@@ -155,8 +155,11 @@ void Attacker::send_burst(const Tag& first, Flood& flood) {
   if (flood.writer) {
     const uint64_t burst_number = first.number / stride / flood.burst_length;
     burst.filter = context_.routes->select_filter_in_turn(burst_number + mix_bits(context_.index << 8 | first.source));
+    if (context_.site.agents) burst.first_number = first.number;
     // No node but its filter sees a packet that the rules deny, so every filter can get the same ones once.
-    if (burst.filter == kNoRoute || !flood.unserved_filters[burst.filter]) {
+    // An agent writes its own, and the first burst's `byte_count` then stands for all.
+    if (burst.first_number ? flood.byte_count == 0
+                           : burst.filter == kNoRoute || !flood.unserved_filters[burst.filter]) {
       flood.byte_count = flood.writer->write_datagrams(first.number, stride, flood.datagram_size, flood.buffer);
       if (plan_.get_traits(first.source).is_forbidden) flood.unserved_filters.set();
     }

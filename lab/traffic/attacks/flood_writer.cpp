@@ -39,6 +39,7 @@ FloodWriter::FloodWriter(const TrafficSettings& settings, const AttackPlan& plan
       tags_(settings.seed),
       phase_index_(static_cast<uint8_t>(phase_index)),
       is_reflection_(settings.attacks[phase_index].kind == AttackKind::kReflection),
+      has_ipv6_(settings.attacks[phase_index].ipv6_fraction > 0),
       frame_(plan.make_frame({true, phase_index_})) {
   frame_.flow = {.is_tcp = frame_.flow.is_tcp};
   frame_.tag = frame_.number_error = 0;
@@ -109,26 +110,24 @@ FloodWriter::derive_run_with_avx512(uint64_t first_number, unsigned stride) cons
   return derive_run(first_number, stride);
 }
 
-template <bool IsTcp>
-void FloodWriter::store_datagrams(const Run& run, size_t count, size_t datagram_size, uint8_t* datagram) {
-  constexpr size_t kTagOffset = kPortsOffset + (IsTcp ? kTcpTagOffset : kUdpTagOffset);
-  for (size_t index = 0; index < count; ++index, datagram += datagram_size) {
-    const auto store = [&](size_t offset, const Words& words) {
-      std::memcpy(datagram + offset, &words[index], sizeof(uint32_t));
-    };
-    store(kIdentificationOffset, run.identification);
-    store(kIpChecksumOffset, run.ip_checksum);
-    store(kSourceOffset, run.source);
-    store(kDestinationOffset, run.destination);
-    store(kPortsOffset, run.ports);
-    if constexpr (IsTcp) {
-      store(kSequenceOffset, run.sequence);
-      store(kAcknowledgementOffset, run.acknowledgement);
-    }
-    store(IsTcp ? kTcpChecksumOffset : kUdpChecksumOffset, run.transport_checksum);
-    store(kTagOffset, run.tag_high);
-    store(kTagOffset + sizeof(uint32_t), run.tag_low);
+inline void FloodWriter::store_datagram(const Run& run, size_t index, uint8_t* datagram) const {
+  const bool is_tcp = frame_.flow.is_tcp;
+  const auto store = [&](size_t offset, const Words& words) {
+    std::memcpy(datagram + offset, &words[index], sizeof(uint32_t));
+  };
+  store(kIdentificationOffset, run.identification);
+  store(kIpChecksumOffset, run.ip_checksum);
+  store(kSourceOffset, run.source);
+  store(kDestinationOffset, run.destination);
+  store(kPortsOffset, run.ports);
+  if (is_tcp) {
+    store(kSequenceOffset, run.sequence);
+    store(kAcknowledgementOffset, run.acknowledgement);
   }
+  store(is_tcp ? kTcpChecksumOffset : kUdpChecksumOffset, run.transport_checksum);
+  const size_t tag_offset = kPortsOffset + (is_tcp ? kTcpTagOffset : kUdpTagOffset);
+  store(tag_offset, run.tag_high);
+  store(tag_offset + sizeof(uint32_t), run.tag_low);
 }
 
 inline Frame FloodWriter::make_ipv6_frame(const Run& run, size_t index) const {
@@ -153,25 +152,22 @@ size_t FloodWriter::write_datagrams(uint64_t first_number, unsigned stride, size
   const bool has_avx2 = __builtin_cpu_supports("avx2");
   const size_t count = buffer.size() / datagram_size;
   const size_t ipv4_size = get_ip_size(frame_);
+  // Without IPv6, the bytes that do not vary are still there from an earlier call that was at least as long.
+  const bool has_heads =
+      !has_ipv6_ && count > 0 && buffer.last(datagram_size)[kDatagramIpOffset] == head_[kDatagramIpOffset];
   size_t byte_count = count * ipv4_size;
   for (size_t first = 0; first < count; first += kRunLength) {
     const uint64_t number = first_number + first * stride;
     const Run run = has_avx512 ? derive_run_with_avx512(number, stride)
                     : has_avx2 ? derive_run_with_avx2(number, stride)
                                : derive_run(number, stride);
-    const size_t run_count = std::min(kRunLength, count - first);
-    uint8_t* datagrams = &buffer[first * datagram_size];
     uint32_t ipv6_mask = 0;
-    // In a datagram that was IPv4 at the previous call, the bytes that do not vary are still there.
-    uint32_t stale_mask = 0;
-    for (size_t index = 0; index < run_count; ++index) {
+    for (size_t index = 0; index < std::min(kRunLength, count - first); ++index) {
+      uint8_t* datagram = &buffer[(first + index) * datagram_size];
+      if (!has_heads) std::memcpy(datagram, head_.data(), head_.size());
+      store_datagram(run, index, datagram);
       ipv6_mask |= run.is_ipv6[index] << index;
-      stale_mask |= uint32_t{datagrams[index * datagram_size + kDatagramIpOffset] != head_[kDatagramIpOffset]} << index;
     }
-    for (stale_mask &= ~ipv6_mask; stale_mask != 0; stale_mask &= stale_mask - 1) {
-      std::ranges::copy(head_, &datagrams[std::countr_zero(stale_mask) * datagram_size]);
-    }
-    (frame_.flow.is_tcp ? store_datagrams<true> : store_datagrams<false>)(run, run_count, datagram_size, datagrams);
     for (; ipv6_mask != 0; ipv6_mask &= ipv6_mask - 1) {
       const auto index = static_cast<size_t>(std::countr_zero(ipv6_mask));
       const Frame frame = make_ipv6_frame(run, index);

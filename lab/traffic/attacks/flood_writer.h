@@ -18,7 +18,7 @@ class FloodWriter {
   FloodWriter(const TrafficSettings& settings, const AttackPlan& plan, size_t phase_index);
 
   /// Writes the packet of flow `first_number`, and of every `stride`-th flow after it, at every `datagram_size` bytes
-  /// of `buffer`. It must be zero, or as the previous call left it. Returns the total size of the IP packets.
+  /// of `buffer`. It must be zero, or as earlier calls left it. Returns the total size of the IP packets.
   size_t write_datagrams(uint64_t first_number, unsigned stride, size_t datagram_size, std::span<uint8_t> buffer) const;
 
  private:
@@ -36,15 +36,14 @@ class FloodWriter {
   Run derive_run_with_avx2(uint64_t first_number, unsigned stride) const;
   Run derive_run_with_avx512(uint64_t first_number, unsigned stride) const;
   Frame make_ipv6_frame(const Run& run, size_t index) const;
-  /// Stores the first `count` packets of `run` as IPv4.
-  template <bool IsTcp>
-  static void store_datagrams(const Run& run, size_t count, size_t datagram_size, uint8_t* datagram);
+  void store_datagram(const Run& run, size_t index, uint8_t* datagram) const;
   uint32_t load_word(size_t offset) const { return load_big_endian_32(&head_[offset]); }
 
   const AttackPlan& plan_;
   TagCodec tags_;
   uint8_t phase_index_;
   bool is_reflection_;
+  bool has_ipv6_;
   Frame frame_;  ///< An IPv4 packet of the phase whose tuple, secret and tag are zero.
   std::array<uint8_t, kFrameHeadSize> head_{};
 };

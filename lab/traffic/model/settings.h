@@ -222,6 +222,7 @@ struct TrafficSettings {
   std::vector<unsigned> cores;  ///< Thread i is pinned to cores[i % size]; empty means no pinning.
   bool use_offloads = true;
   LinkType link_type = LinkType::kLoopback;
+  uint16_t agent_port = 0;  ///< If not 0, an agent at this port of each node's machine plays its router and next hop.
   /// Datagrams per kernel packet. 128 needs Linux 6.9 and nearly halves the kernel's cost per packet, but a network
   /// card joins at most 64, so use it only to fit a whole site on one machine. See journal/lab-traffic.md.
   unsigned segments_per_batch = 64;

@@ -94,7 +94,27 @@ void Interleaver::send_separately(const ClientPacket& packet) {
   uplink_.flush_node(packet.record->filter);
 }
 
+void Interleaver::send_agent_burst(const Burst& burst, uint64_t first_number) {
+  std::vector<ClientPacket>& packets = phases_[burst.phase_index].waiting_packets[burst.filter];
+  const size_t count = burst.datagrams.size() / burst.datagram_size;
+  size_t sent_count = 0;
+  const auto send_until = [&](size_t end) {
+    context_.site.agents.value().send_flood({first_number + sent_count * context_.settings.thread_count,
+                                             static_cast<uint32_t>(end - sent_count),
+                                             static_cast<uint16_t>(burst.phase_index), burst.filter});
+    sent_count = end;
+  };
+  draw_positions(packets, count + 1);
+  for (const ClientPacket& packet : packets) {
+    send_until(packet.position);
+    send_separately(packet);
+  }
+  send_until(count);
+  packets.clear();
+}
+
 void Interleaver::send_burst(const Burst& burst) {
+  if (burst.first_number) return send_agent_burst(burst, *burst.first_number);
   std::vector<ClientPacket>& packets = phases_[burst.phase_index].waiting_packets[burst.filter];
   size_t sent_size = 0;
   const auto send_until = [&](size_t end) {

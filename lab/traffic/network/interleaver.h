@@ -13,6 +13,8 @@ struct Burst {
   std::span<uint8_t> datagrams;
   size_t datagram_size = 0;
   std::optional<uint64_t> flow_hash;  ///< Set if all have one 5-tuple.
+  /// Set if the filter's agent writes the packets, from this flow on. Only the size of `datagrams` then matters.
+  std::optional<uint64_t> first_number;
 };
 
 /// Puts each packet of a client without a session at a uniformly random position within the flood that it competes
@@ -56,6 +58,7 @@ class Interleaver {
   void draw_positions(std::vector<ClientPacket>& packets, size_t position_count);
   /// Sends a packet that cannot share a kernel packet with its flood, after all that precede it.
   void send_separately(const ClientPacket& packet);
+  void send_agent_burst(const Burst& burst, uint64_t first_number);
   void release_packets(std::vector<ClientPacket>& packets);
 
   ShardContext& context_;

@@ -23,6 +23,10 @@ void Uplink::connect_to_nodes() {
   const size_t port_count_max =
       std::max<size_t>(kPortCountMax / context_.settings.thread_count / cluster.nodes.size(), 1);
   for (const NodeConfig& node : cluster.nodes) {
+    if (context_.site.agents) {
+      senders_[node.id] = context_.site.agents->make_sender(node.id);
+      continue;
+    }
     if (context_.settings.link_type != LinkType::kLoopback) {
       senders_[node.id] = std::make_unique<VethSender>(cluster.routers.front().address, node);
       continue;
@@ -33,9 +37,9 @@ void Uplink::connect_to_nodes() {
   }
 }
 
-size_t Uplink::get_segment_count(size_t datagram_size) const {
-  if (!context_.settings.use_offloads) return 1;
-  return std::min<size_t>(context_.settings.segments_per_batch, kKernelPacketSizeMax / datagram_size);
+size_t Uplink::get_segment_count(const TrafficSettings& settings, size_t datagram_size) {
+  if (!settings.use_offloads) return 1;
+  return std::min<size_t>(settings.segments_per_batch, kKernelPacketSizeMax / datagram_size);
 }
 
 inline Uplink::Batch& Uplink::select_batch(NodeId node, size_t datagram_size) {
@@ -53,7 +57,7 @@ inline Uplink::Batch& Uplink::select_batch(NodeId node, size_t datagram_size) {
 }
 
 void Uplink::allocate_batch(Batch& batch, size_t size) {
-  batch.buffer.resize(size * (context_.settings.use_offloads ? kBurstLength * get_segment_count(size)
+  batch.buffer.resize(size * (context_.settings.use_offloads ? kBurstLength * get_segment_count(context_.settings, size)
                                                              : context_.settings.segments_per_batch));
   batch.datagram_size = size;
   allocated_batches_.push_back(&batch);
@@ -98,7 +102,8 @@ void Uplink::send_datagrams(NodeId node, ByteView datagrams, size_t datagram_siz
                             std::span<PacketRecord* const> records, std::optional<uint64_t> flow_hash) {
   const Instant begin = records.empty() ? Instant() : read_clock();
   context_.count(Counter::kSendFailures,
-                 senders_[node]->send_datagrams(datagrams, datagram_size, get_segment_count(datagram_size), flow_hash));
+                 senders_[node]->send_datagrams(datagrams, datagram_size,
+                                                get_segment_count(context_.settings, datagram_size), flow_hash));
   if (records.empty()) return;
   const int64_t lag_ms = (read_clock() - begin) / std::chrono::milliseconds(1);
   for (PacketRecord* record : records) {

@@ -41,7 +41,7 @@ class Uplink {
   /// Returns the size to which a datagram of `size` bytes is padded.
   static size_t get_padded_size(size_t size) { return kSizeClasses[get_size_class(size)]; }
   /// Returns how many datagrams share a kernel packet.
-  size_t get_segment_count(size_t datagram_size) const;
+  static size_t get_segment_count(const TrafficSettings& settings, size_t datagram_size);
 
   /// Returns null if the record has been retired.
   PacketRecord* find_record(uint64_t sequence) {

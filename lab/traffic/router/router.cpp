@@ -4,32 +4,41 @@
 
 namespace seawall::lab {
 
+BfdEndpoint make_router_endpoint(const RouterConfig& router, std::span<const NodeConfig> nodes,
+                                 SessionCallback on_change) {
+  BfdEndpoint endpoint{.local_address = router.bfd_address};
+  std::vector<NodeId> ids;
+  for (const NodeConfig& node : nodes) {
+    endpoint.peer_addresses.push_back(node.bfd_ready_address);
+    endpoint.peer_addresses.push_back(node.bfd_usable_address);
+    ids.push_back(node.id);
+  }
+  endpoint.on_session_change = [ids, on_change = std::move(on_change)](size_t peer_index, bool is_up) {
+    on_change(ids[peer_index / 2], peer_index % 2 == 0, is_up);
+  };
+  return endpoint;
+}
+
 Router::Router(const TrafficSettings& settings, const ClusterConfig& cluster, Checker& checker)
     : settings_(settings.router),
       checker_(checker),
       builder_(settings.router, cluster),
       random_(settings.seed),
       routes_(std::make_shared<Routes>(builder_.build_routes({}, mix_bits(settings.seed)))),
-      convergence_thread_([this](const std::stop_token& stop) { run_convergence(stop); }),
-      transport_(make_bfd_endpoints(cluster), {cluster.bfd_interval, static_cast<uint8_t>(cluster.bfd_multiplier)}) {
+      convergence_thread_([this](const std::stop_token& stop) { run_convergence(stop); }) {
   checker.update_history([&](History& history) { history.convergence_time = settings_.convergence_time; });
+  if (settings.agent_port != 0) return;
+  transport_.emplace(make_bfd_endpoints(cluster),
+                     bfd::Timing{cluster.bfd_interval, static_cast<uint8_t>(cluster.bfd_multiplier)});
 }
 
 std::vector<BfdEndpoint> Router::make_bfd_endpoints(const ClusterConfig& cluster) {
   std::vector<BfdEndpoint> endpoints;
   for (const RouterConfig& router : cluster.routers) {
-    BfdEndpoint endpoint{.local_address = router.bfd_address};
-    std::vector<NodeId> ids;
-    for (const NodeConfig& node : cluster.nodes) {
-      if (&get_router(cluster, node) != &router) continue;
-      endpoint.peer_addresses.push_back(node.bfd_ready_address);
-      endpoint.peer_addresses.push_back(node.bfd_usable_address);
-      ids.push_back(node.id);
-    }
-    endpoint.on_session_change = [this, ids](size_t peer_index, bool is_up) {
-      record_session_change(ids[peer_index / 2], peer_index % 2 == 0, is_up);
-    };
-    if (!ids.empty()) endpoints.push_back(std::move(endpoint));
+    std::vector<NodeConfig> nodes = cluster.nodes;
+    std::erase_if(nodes, [&](const NodeConfig& node) { return &get_router(cluster, node) != &router; });
+    if (nodes.empty()) continue;
+    endpoints.push_back(make_router_endpoint(router, nodes, std::bind_front(&Router::record_session_change, this)));
   }
   // A node declares the session down when the router is silent for the detection time, less one interval of phase.
   endpoints.front().is_healthy = [this, stall_min = cluster.bfd_interval * std::max(cluster.bfd_multiplier - 1, 1U)] {
@@ -47,7 +56,9 @@ void Router::detect_stall(Duration stall_min) {
 }
 
 void Router::record_session_change(NodeId node, bool is_ready_session, bool is_up) {
-  (is_ready_session ? health_.ready : health_.usable)[node] = is_up;
+  NodeSet& up_nodes = is_ready_session ? health_.ready : health_.usable;
+  if (up_nodes[node] == is_up) return;
+  up_nodes[node] = is_up;
   schedule_change({read_clock() + settings_.convergence_time, health_});
 }
 

@@ -12,6 +12,12 @@
 
 namespace seawall::lab {
 
+using SessionCallback = std::function<void(NodeId node, bool is_ready_session, bool is_up)>;
+
+/// Returns the router's end of both BFD sessions of each of `nodes`.
+BfdEndpoint make_router_endpoint(const RouterConfig& router, std::span<const NodeConfig> nodes,
+                                 SessionCallback on_change);
+
 /// The control plane of the routers and of the mirror. It learns health only by BFD, as a real router does.
 class Router {
  public:
@@ -19,6 +25,9 @@ class Router {
 
   /// Schedules the new hash seeds and the moves between sites.
   void schedule_route_changes(Instant timeline_begin);
+  /// Only one thread calls it: the router's own BFD thread or, with agents, the one that reads their reports.
+  void record_session_change(NodeId node, bool is_ready_session, bool is_up);
+
   /// Replaces `snapshot` if the routes have changed since it was taken.
   void refresh_snapshot(std::shared_ptr<const Routes>& snapshot) const;
 
@@ -30,7 +39,6 @@ class Router {
   };
 
   std::vector<BfdEndpoint> make_bfd_endpoints(const ClusterConfig& cluster);
-  void record_session_change(NodeId node, bool is_ready_session, bool is_up);
   void detect_stall(Duration stall_min);
   void schedule_change(const Change& change);
   void run_convergence(const std::stop_token& stop);
@@ -51,7 +59,7 @@ class Router {
   std::atomic<const Routes*> current_routes_{nullptr};  ///< Only compared, to skip the mutex.
 
   std::jthread convergence_thread_;
-  BfdTransport transport_;
+  std::optional<BfdTransport> transport_;  ///< Empty if agents run BFD.
 };
 
 }  // namespace seawall::lab

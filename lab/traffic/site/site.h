@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "io/clock.h"
+#include "lab/agent/agent_links.h"
 #include "lab/traffic/model/pacing.h"
 #include "lab/traffic/model/validation.h"
 #include "lab/traffic/packets/attack_plan.h"
@@ -58,6 +59,7 @@ struct Site {
   Site(TrafficSettings traffic_settings, ClusterConfig cluster_config)
       : settings(prepare_settings(std::move(traffic_settings))), cluster(std::move(cluster_config)) {
     while (exchanges.size() < settings.thread_count) exchanges.emplace_back(settings.attacks);
+    if (settings.agent_port != 0) agents.emplace(settings, cluster, checker, router);
   }
 
   Instant get_received_until() const {
@@ -75,6 +77,7 @@ struct Site {
   ServerLoad server_load{settings, attacks, cluster};
   Checker checker{cluster, settings.checker.site_limits, read_clock};
   Router router{settings, cluster, checker};
+  std::optional<AgentLinks> agents;
   std::deque<ShardExchange> exchanges;
   std::vector<BurstPool> burst_pools{settings.attacks.size()};  ///< By attack phase.
   std::atomic<Stage> stage{Stage::kWaiting};
