@@ -239,9 +239,9 @@ def test_event_that_never_occurs_invalidates_the_run(tmp_path: Path) -> None:
 
 
 def test_fault_without_effect_invalidates_the_run(tmp_path: Path) -> None:
-    faults = "".join(
+    faults = '[[fault]]\nkind = "pause"\nnodes = "filter-1"\nduration = "4500ms"\n' + "".join(
         f'[[fault]]\nkind = "disk_full"\nat = "1s"\nnodes = "{node}"\nduration = "2s"\n'
-        for node in ("tracker-1", "filter-1")  # Only trackers write sessions to disk.
+        for node in ("tracker-1", "filter-1")  # A paused node writes nothing.
     )
     report = run_lab(tmp_path, QUIET_SCENARIO + faults, expected_outcome="invalid")
     assert report["invalid_reasons"] == ["the fault disk_full filter-1 for 2 s had no effect"]
