@@ -45,6 +45,7 @@ void classify_packets(benchmark::State& state, const Workload& workload, const S
   Duration sampling_elapsed{};
   attacks::TrafficSampler traffic_sampler;
   Duration accounting_elapsed{};
+  Instant next_answer_time;
   uint64_t batch_number = random() / 2;
   for (auto _ : state) {
     if (workload.is_retrying) {
@@ -62,6 +63,7 @@ void classify_packets(benchmark::State& state, const Workload& workload, const S
       datagrams[index] = {buffers[index].data(), write_datagram(spec, {}, buffers[index])};
     }
     context.now += kBatchInterval;
+    site.answer_challenge(context.now, next_answer_time);
     if (context.now.time_since_epoch() % Sampler::kInterval < kBatchInterval) sampler.take_samples();
 
     const Instant start = read_clock();

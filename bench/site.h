@@ -126,6 +126,15 @@ struct Site {
     state.prefault_memory();
   }
 
+  /// Lets a client answer a challenge once per second. While any answer is unused, every SYN needs one more look-up.
+  void answer_challenge(Instant now, Instant& next_time) {
+    if (now < next_time) return;
+    next_time = now + std::chrono::seconds(1);
+    const SessionKey key{make_remote_address(mix_bits(now.time_since_epoch().count()), false),
+                         get_server_address(0, false), 2048, kGamePort, Transport::kTcp};
+    state.record_challenge_answer(key, filter::FlowCache::to_time(now));
+  }
+
   uint32_t session_count;
   rules::RuleSet rules{make_spec()};
   AddressIndex address_index;

@@ -10,8 +10,9 @@ namespace {
 /// A ready node whose state never changes. It has no replication thread.
 class StaticWorkerHandle : public WorkerHandle {
  public:
-  StaticWorkerHandle(const Site& site, const Endpoint& next_hop, Channel& channel, std::stop_token stop)
-      : cluster_{.next_hop = next_hop, .routers = {{next_hop.address}, {kVethRouter.address}}},
+  StaticWorkerHandle(Site& site, const Endpoint& next_hop, Channel& channel, std::stop_token stop)
+      : site_(site),
+        cluster_{.next_hop = next_hop, .routers = {{next_hop.address}, {kVethRouter.address}}},
         view_{.rules = &site.rules, .filters_in_use = kFilterCount, .has_quorum = true, .cluster = &cluster_},
         channel_(channel),
         stop_(std::move(stop)) {}
@@ -22,10 +23,13 @@ class StaticWorkerHandle : public WorkerHandle {
   const BatchView& begin_batch(size_t packet_count) override {
     channel_.received_count.fetch_add(packet_count, std::memory_order_relaxed);
     view_.now = read_clock();
+    site_.answer_challenge(view_.now, next_answer_time_);
     return view_;
   }
 
  private:
+  Site& site_;
+  Instant next_answer_time_;
   ClusterConfig cluster_;
   BatchView view_;
   Channel& channel_;

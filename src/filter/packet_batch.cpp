@@ -36,13 +36,22 @@ void PacketBatch::read_datagrams(std::span<const ByteView> input, const KeyedHas
   header.kind = HeaderScreen::get_kind(packet);
   header.payload_offset = static_cast<uint16_t>(packet.payload - datagram);
   header.fragment = packet.fragment;
-  auto& [source, destination] = addresses_[index];
-  if (!packet.is_ipv4()) {
-    source = {packet.source.high, packet.source.low};
-    destination = {packet.destination.high, packet.destination.low};
+  if (packet.is_ipv4()) {
+    // From the headers' words, which the compiler does not recognize in the packet's members.
+    const uint64_t transport_bit = packet.protocol == kProtocolTcp ? SlotState::kTcp : 0;
+    const PackedEntry key{{load_big_endian_32(packet.transport_header) | transport_bit},
+                          {__builtin_bswap64(load_unaligned<uint64_t>(packet.ip_header + 12))}};
+    keys[index].hash = key.hash_key(table_hash);
+    keys[index].key_bits = key.state.bits;
+    keys[index].address_word = key.addresses[0];
+    keys[index].low_port_cell = LowPortIndex::get_cell(key);
+    return;
   }
+  auto& [source, destination] = addresses_[index];
+  source = {packet.source.high, packet.source.low};
+  destination = {packet.destination.high, packet.destination.low};
   keys[index].assign_key(table_hash, make_inbound_key(packet), source, destination);
-  if (!packet.is_ipv4()) keys[index].address_word |= digest_address(packet.destination);
+  keys[index].address_word |= digest_address(packet.destination);
 }
 
 [[gnu::noinline, gnu::flatten]] void PacketBatch::read_plain_ipv4_datagrams(const KeyedHash& table_hash,

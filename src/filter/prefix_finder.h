@@ -27,6 +27,7 @@ class PrefixFinder {
   [[gnu::always_inline]] bool is_enforced(const Address& destination) const {
     return range_.contains(destination) || filter::is_enforced(rules_.find_prefix(destination));
   }
+  rules::Ipv4Range get_enforced_range() const { return range_; }
 
  private:
   const rules::RuleSet& rules_;

@@ -1,5 +1,6 @@
 #include "filter/screening.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "filter/prefix_finder.h"
@@ -62,25 +63,75 @@ const auto& get_source_blocks(const rules::RuleSet& rules) {
   }
 }
 
-/// Appends those of `indexes` that are of the family to `screened`, and prefetches their source blocks. The IPv4 loop
-/// appends the others to `ipv6_indexes`.
+[[gnu::always_inline]] inline RuleBits screen_header(const PacketBatch& batch, size_t index,
+                                                     const HeaderScreen& screen) {
+  const PacketHeader& header = batch.headers[index];
+  return screen.screen_content(header.kind, header.payload_byte) &
+         screen.screen_ports(batch.get_source_port(index), batch.get_destination_port(index));
+}
+
+/// Appends packets that match a rule to `matched`, and the others to `admissible`, without a branch: they alternate
+/// unpredictably.
+class MatchSplitter {
+ public:
+  MatchSplitter(ScreenedPackets& matched, size_t matched_count, IndexList& admissible)
+      : matched_(matched),
+        admissible_(admissible),
+        matched_end_(&matched.items[matched_count]),
+        admissible_end_(admissible.get_end()) {}
+
+  [[gnu::always_inline]] void add_packet(uint32_t index, RuleBits bits) {
+    *admissible_end_ = static_cast<uint16_t>(index);
+    matched_end_->bits = bits;
+    matched_end_->index = index;
+    const size_t admissible_count = to_opaque_count(bits == 0);
+    admissible_end_ += admissible_count;
+    matched_end_ += 1 - admissible_count;
+  }
+  void finish_lists() {
+    admissible_.set_end(admissible_end_);
+    matched_.count = matched_end_ - matched_.items.data();
+  }
+
+ private:
+  ScreenedPackets& matched_;
+  IndexList& admissible_;
+  ScreenedPackets::Item* matched_end_;
+  uint16_t* admissible_end_;
+};
+
+/// Screens the IPv4 misses whose addresses need no look-up, and appends the other misses to the list of their family.
+[[gnu::flatten, gnu::noinline]] void screen_ordinary_misses(const PacketBatch& batch, const rules::RuleSet& rules,
+                                                            ScreenedPackets& screened, IndexList& admissible,
+                                                            std::array<IndexList, 2>& others) {
+  const HeaderScreen& screen = rules.get_header_screen();
+  const RuleBits kept_bits = ~(screen.get_block_address_bits().source | screen.get_other_address_bits().source);
+  const rules::Ipv4Range range = PrefixFinder(rules, batch, batch.misses).get_enforced_range();
+  MatchSplitter splitter(screened, 0, admissible);
+  for (const uint16_t index : batch.misses) {
+    const HashedKey& key = batch.keys[index];
+    const auto destination_offset = static_cast<uint32_t>(key.address_word - range.first_low);
+    if (key.is_ipv6() || rules.may_be_special_source(key.address_word >> 32) || destination_offset >= range.count)
+        [[unlikely]] {
+      others[key.is_ipv6() ? 1 : 0].append(index);
+    } else {
+      splitter.add_packet(index, screen_header(batch, index, screen) & kept_bits);
+    }
+  }
+  splitter.finish_lists();
+}
+
+/// Appends `indexes`, which are of the family, to `screened`, and prefetches their source blocks.
 template <bool IsIpv6>
 [[gnu::flatten, gnu::noinline]] void screen_headers(const PacketBatch& batch, const IndexList& indexes,
-                                                    const rules::RuleSet& rules, IndexList& ipv6_indexes,
-                                                    ScreenedPackets& screened) {
+                                                    const rules::RuleSet& rules, ScreenedPackets& screened) {
   const HeaderScreen& screen = rules.get_header_screen();
   const auto& source_blocks = get_source_blocks<IsIpv6>(rules);
   const PrefixFinder prefix_finder(rules, batch, std::span<const uint16_t>(indexes).first(IsIpv6 ? 0 : indexes.size()));
   ScreenedPackets::Item* item = &screened.items[screened.count];
   for (const size_t index : indexes) {
-    if (!IsIpv6 && batch.keys[index].is_ipv6()) [[unlikely]] {
-      ipv6_indexes.append(index);
-      continue;
-    }
-    const PacketHeader& header = batch.headers[index];
     item->index = index;
-    item->bits = screen.screen_content(header.kind, header.payload_byte) &
-                 screen.screen_ports(batch.get_source_port(index), batch.get_destination_port(index));
+    item->bits = screen_header(batch, index, screen);
     const auto [source, destination] = batch.get_addresses<IsIpv6>(index);
     const size_t block = source_blocks.get_block(IsIpv6 ? source.high : source.to_ipv4());
     source_blocks.prefetch_block(block);
@@ -93,11 +144,13 @@ template <bool IsIpv6>
   screened.count = item - screened.items.data();
 }
 
-/// Moves the items from `first_position` that no rule matches to `admissible`.
+/// Screens `indexes`, which are of the family.
 template <bool IsIpv6>
-[[gnu::flatten, gnu::noinline]] void screen_sources(const PacketBatch& batch, const rules::RuleSet& rules,
-                                                    ScreenedPackets& screened, size_t first_position,
-                                                    IndexList& admissible) {
+[[gnu::flatten, gnu::noinline]] void screen_family(const PacketBatch& batch, const IndexList& indexes,
+                                                   const rules::RuleSet& rules, ScreenedPackets& screened,
+                                                   IndexList& admissible) {
+  const size_t first_position = screened.count;
+  screen_headers<IsIpv6>(batch, indexes, rules, screened);
   const HeaderScreen& screen = rules.get_header_screen();
   const std::span items = screened.get_items().subspan(first_position);
   if (const RuleBits source_bits = screen.get_block_address_bits().source; source_bits != 0) {
@@ -108,21 +161,23 @@ template <bool IsIpv6>
   }
   const RuleBits source_bits = screen.get_other_address_bits().source;
   const auto& source_blocks = get_source_blocks<IsIpv6>(rules);
-  uint16_t* admissible_end = admissible.get_end();
-  ScreenedPackets::Item* matched_end = items.data();
-  // Packets that match a rule and packets that match none alternate unpredictably.
+  MatchSplitter splitter(screened, first_position, admissible);
   for (const auto& item : items) {
-    const RuleBits bits = item.bits & keep_bits_if(source_blocks.is_marked(item.source_block), source_bits);
-    const uint32_t index = item.index;
-    *admissible_end = static_cast<uint16_t>(index);
-    matched_end->bits = bits;
-    matched_end->index = index;
-    const size_t admissible_count = to_opaque_count(bits == 0);
-    admissible_end += admissible_count;
-    matched_end += 1 - admissible_count;
+    splitter.add_packet(item.index, item.bits & keep_bits_if(source_blocks.is_marked(item.source_block), source_bits));
   }
-  admissible.set_end(admissible_end);
-  screened.count = matched_end - screened.items.data();
+  splitter.finish_lists();
+}
+
+/// Sorts `indexes`, which consist of a few ascending runs. A budget then serves packets in their order of arrival.
+void merge_runs(IndexList& indexes) {
+  for (const uint16_t* middle = nullptr; (middle = std::ranges::is_sorted_until(indexes)) != indexes.end();) {
+    const uint16_t* const run_end = std::is_sorted_until(middle, indexes.end());
+    IndexList merged;
+    merged.set_end(std::merge(indexes.begin(), middle, middle, run_end, merged.get_end()));
+    merged.append({run_end, indexes.end()});
+    indexes.clear();
+    indexes.append(merged);
+  }
 }
 
 }  // namespace
@@ -144,13 +199,11 @@ template <bool IsIpv6>
 
 void screen_misses(PacketBatch& batch, const rules::RuleSet& rules, RuleCounters& counters,
                    AdmissibleMisses& admissible, IndexList& unscreened) {
-  IndexList ipv6_indexes;
+  std::array<IndexList, 2> others;
   ScreenedPackets screened;
-  screen_headers<false>(batch, batch.misses, rules, ipv6_indexes, screened);
-  screen_sources<false>(batch, rules, screened, 0, admissible.ipv4);
-  const size_t ipv4_count = screened.count;
-  screen_headers<true>(batch, ipv6_indexes, rules, ipv6_indexes, screened);
-  screen_sources<true>(batch, rules, screened, ipv4_count, admissible.ipv6);
+  screen_ordinary_misses(batch, rules, screened, admissible.ipv4, others);
+  if (!others[0].empty()) screen_family<false>(batch, others[0], rules, screened, admissible.ipv4);
+  if (!others[1].empty()) screen_family<true>(batch, others[1], rules, screened, admissible.ipv6);
   const std::span matched = screened.get_items();
 
   const HeaderScreen& screen = rules.get_header_screen();
@@ -172,6 +225,8 @@ void screen_misses(PacketBatch& batch, const rules::RuleSet& rules, RuleCounters
       batch.verdicts[matched[position].index] = verdict;
     counters.count_match(verdict.rule_index, position - first_position);
   }
+  if (!others[0].empty()) merge_runs(admissible.ipv4);
+  merge_runs(unscreened);
 }
 
 }  // namespace seawall::filter

@@ -13,8 +13,8 @@
 
 namespace seawall {
 
-/// Finds up to kKeyCountMax keys at once. Each step is a loop without an unpredictable branch, and prefetches have
-/// loops of their own: other instructions between them would keep their page walks from overlapping. See
+/// Finds up to kKeyCountMax keys at once. Each step is a loop without an unpredictable branch, and few
+/// instructions separate two prefetches: more would keep their page walks from overlapping. See
 /// journal/filter-path.md.
 class BatchLookup {
  public:
@@ -37,12 +37,14 @@ class BatchLookup {
                       static_cast<uint32_t>(key.address_word >> 32), index++};
       pending_end += to_opaque_count(low_ports_.may_contain(key.low_port_cell));
     }
+    const auto probe_count = static_cast<size_t>(pending_end - probes_.data());
 #pragma GCC unroll 4
-    for (const Probe& probe : std::span(probes_.data(), pending_end)) prefetch_memory(probe.slots);
+    for (const Probe& probe : std::span(probes_.data(), std::min(probe_count, kPrefetchDistance)))
+      prefetch_memory(probe.slots);
 
     for (int round = 0; round < kRoundCountMax && pending_end != probes_.data(); ++round) {
       Probe* const first_candidate = candidate_end;
-      pending_end = scan_buckets(pending_end, candidate_end);
+      pending_end = scan_buckets(pending_end, candidate_end, round == 0 ? kPrefetchDistance : probe_count);
       for (Probe& probe : std::span(probes_.data(), pending_end)) {
         probe.slots += SlotArray::kSlotsPerBucket;
         if (probe.slots == first_slot + bucket_count * SlotArray::kSlotsPerBucket) probe.slots = first_slot;
@@ -66,6 +68,8 @@ class BatchLookup {
  private:
   /// Few keys need more buckets than this; they are looked up singly.
   static constexpr int kRoundCountMax = 5;
+  /// Scanning this many buckets takes as long as a cache miss with its page walk.
+  static constexpr size_t kPrefetchDistance = 64;
 
   /// The bucket to read next for the key at `index`, or for an IPv6 candidate its slot.
   struct alignas(16) Probe {
@@ -85,10 +89,12 @@ class BatchLookup {
   }
 
   /// Appends the probes whose tag matches at `candidate_end`, and keeps those that continue in the next bucket. Returns
-  /// their end.
-  [[gnu::always_inline]] Probe* scan_buckets(Probe* pending_end, Probe*& candidate_end) {
+  /// their end. It prefetches those after the first `prefetched_count` on the way.
+  [[gnu::always_inline]] Probe* scan_buckets(Probe* pending_end, Probe*& candidate_end, size_t prefetched_count) {
     Probe* kept_end = probes_.data();
+    const Probe* unfetched = probes_.data() + prefetched_count;
     for (const Probe& probe : std::span(probes_.data(), pending_end)) {
+      if (unfetched < pending_end) prefetch_memory(unfetched++->slots);
       const size_t match_mask = match_tags(probe) != 0 ? SIZE_MAX : 0;
       const auto has_overflow = static_cast<size_t>(probe.slots->load_state().has(SlotState::kOverflow));
       const __m128i copy = _mm_load_si128(reinterpret_cast<const __m128i*>(&probe));

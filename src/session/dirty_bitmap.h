@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/huge_array.h"
+#include "base/prefetch.h"
 
 namespace seawall {
 
@@ -21,7 +22,9 @@ class DirtyBitmap {
     set_bit(pending_, bucket_index);
     set_bit(summary_, bucket_index / 64);
   }
-  /// The same for each bucket `word_index` * 64 + N whose bit N is set in `bits`.
+  /// Starts the memory read of mark.
+  void prefetch_bucket(size_t bucket_index) const { prefetch_memory(&pending_[bucket_index / 64]); }
+  /// Like mark, for each bucket `word_index` * 64 + N whose bit N is set in `bits`.
   void mark_word(size_t word_index, uint64_t bits) {
     if (bits == 0) return;
     pending_[word_index].fetch_or(bits);

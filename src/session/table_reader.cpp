@@ -73,16 +73,29 @@ void SessionTable::observe_hashed(std::span<const HashedKey> keys, ObserverMode 
   const int32_t margin_ticks = mode.mark_all ? INT32_MAX : mode.margin_ticks;
   if (keys.empty()) return;
   std::memset(static_cast<void*>(hits.data()), 0, keys.size() * sizeof(SessionHit));
+  // An atomic write waits for every earlier cache miss, so the dirty bits are set after the look-ups.
+  struct DirtyMatch {
+    Slot* slot;
+    uint64_t state_bits;
+  };
+  std::array<DirtyMatch, kHashedKeyCountMax> dirty_matches;  // NOLINT(*-member-init): written before it is read
+  size_t dirty_count = 0;
   BatchLookup(table.slots, table.low_ports, keys)
       .find_keys([&](size_t index, SlotArray::Match match) __attribute__((always_inline)) {
         const SlotState state = match.state;
         if (!Implementation::is_covered(state, clock, margin_ticks)) [[unlikely]] {
           if (!Implementation::is_visible(state, clock)) return;
           if (mode.mark_all) record_marked_hit(table, match, mode);
-          if (!state.has(SlotState::kDirty)) set_dirty_bit(table.slots, table.dirty_buckets, match);
+          if (!state.has(SlotState::kDirty)) {
+            table.dirty_buckets.prefetch_bucket(table.slots.get_bucket_index(*match.slot));
+            dirty_matches[dirty_count++] = {match.slot, state.bits};
+          }
         }
         hits[index] = {state.get_proof(), state.get_timeout_class()};
       });
+  for (const DirtyMatch& match : std::span(dirty_matches).first(dirty_count)) {
+    set_dirty_bit(table.slots, table.dirty_buckets, {match.slot, {match.state_bits}});
+  }
 }
 
 void SessionTable::find_batch(std::span<const SessionKey> keys, std::span<StoredSession> output) const {

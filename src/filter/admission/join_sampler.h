@@ -17,18 +17,12 @@ class JoinSampler {
 
   void credit_joins(const SharedState& state, const BatchContext& context) {
     now_ = context.now;
-    for (size_t count = 0; count < kLookUpsPerBatch && !flows_.empty() && flows_.front().due_time <= now_; ++count) {
-      if (state.table.find(flows_.front().key)) {
-        state.join_credits.add_join(flows_.front().port_hash, flows_.front().join_count * context.filters_in_use,
-                                    JoinCreditTable::to_epoch(now_));
-      }
-      flows_.pop_front();
-    }
+    if (!flows_.empty() && flows_.front().due_time <= now_) credit_due_joins(state, context.filters_in_use);
   }
 
  private:
   static constexpr Duration kDelay = std::chrono::milliseconds(500);
-  static constexpr size_t kLookUpsPerBatch = 32;
+  static constexpr size_t kLookUpsPerBatch = 64;
 
   struct AdmittedFlow {
     SessionKey key;
@@ -36,6 +30,21 @@ class JoinSampler {
     Instant due_time;
     uint32_t join_count;
   };
+
+  [[gnu::noinline]] void credit_due_joins(const SharedState& state, uint32_t filters_in_use) {
+    std::array<SessionKey, kLookUpsPerBatch> keys;
+    size_t count = 0;
+    for (; count < std::min(keys.size(), flows_.size()) && flows_[count].due_time <= now_; ++count)
+      keys[count] = flows_[count].key;
+    std::array<StoredSession, kLookUpsPerBatch> sessions;
+    state.table.find_batch(std::span(keys).first(count), sessions);
+    for (size_t index = 0; index < count; ++index) {
+      if (sessions[index].entry.value.proof == ProofLevel::kNone) continue;
+      state.join_credits.add_join(flows_[index].port_hash, flows_[index].join_count * filters_in_use,
+                                  JoinCreditTable::to_epoch(now_));
+    }
+    flows_.erase_begin(count);
+  }
 
   boost::circular_buffer<AdmittedFlow> flows_{8192};
   Instant now_;

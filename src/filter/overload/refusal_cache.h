@@ -89,6 +89,7 @@ class RefusalCache {
   static constexpr int kIndexBitCount = 10;
   /// Well below the debt that separates two priorities.
   static constexpr BucketTime kLifetime = kBucketSecond / 250;
+  static constexpr uint16_t kReflectorPortLimit = std::ranges::max(rules::kReflectorPorts) + 1;
   static constexpr BucketTime kReasonMask = UINT8_MAX;
 
   struct alignas(64) Entry {
@@ -104,7 +105,8 @@ class RefusalCache {
         if (profile->is_query(payload, payload.size())) return is_a2s() ? 3 : 2;
         if (!profile->is_valid_first_packet(payload, payload.size())) return 1;
       }
-      return rules::is_reflector_port(source_port) ? 1 : 0;
+      // Most ports are above those of reflectors, and then read one cache line of the bitmap.
+      return rules::is_reflector_port(std::min(source_port, kReflectorPortLimit)) ? 1 : 0;
     }
   };
 

@@ -21,6 +21,12 @@ class BlockMatcher {
   bool may_list_source(const Address& address) const { return may_list<&Matcher::get_sources>(address); }
   bool may_list_destination(const Address& address) const { return may_list<&Matcher::get_destinations>(address); }
 
+  /// See PrefixMap::may_contain_any.
+  bool may_list_any_source(uint32_t first, uint32_t last) const {
+    const auto may_list_any = [&](const Matcher& part) { return part.get_sources().may_contain_any(first, last); };
+    return may_list_any(first_part_) || std::ranges::any_of(later_parts_, may_list_any);
+  }
+
   /// See Matcher::screen_packets.
   void screen_packets(std::span<const Packet* const> packets, Screening* screenings) const {
     first_part_.screen_packets(packets, screenings);

@@ -50,6 +50,11 @@ class PrefixMap {
     return {Address::from_ipv4(first).low, uint64_t{last} - first + 1};
   }
 
+  /// Returns false only if all IPv4 addresses from `first` to `last` have the value 0.
+  bool may_contain_any(uint32_t first, uint32_t last) const {
+    return ipv4_.find(first) != 0 || ipv4_.find_bounds(first).second < last;
+  }
+
   /// A quick test: if it is false, find returns 0.
   [[gnu::always_inline]] bool may_contain(const Address& address) const {
     return address.is_ipv4() ? ipv4_blocks_.may_have_value(address.to_ipv4())

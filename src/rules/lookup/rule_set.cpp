@@ -49,6 +49,13 @@ RuleSet::RuleSet(Spec spec, const RuleSet* previous)
     other_rules_ = compile_other_rules(spec_);
     header_screen_ = HeaderScreen(spec_);
   }
+  for (uint32_t network = 0; network < are_special_networks_.size(); ++network) {
+    const uint32_t first = network << 24;
+    const uint32_t last = first | 0xff'ffff;
+    are_special_networks_[network] = servers_.get_protected_addresses().may_contain_any(first, last) ||
+                                     block_rules_.may_list_any_source(first, last) ||
+                                     other_rules_.get_sources().may_contain_any(first, last);
+  }
 }
 
 bool RuleSet::may_allow_flow(const Packet& packet) const {

@@ -34,7 +34,11 @@ class RuleSet {
   Ipv4Range find_ipv4_range(const Address& address) const { return servers_.find_ipv4_range(address); }
   bool is_protected(const Address& address) const { return servers_.is_protected(address); }
   /// A quick test: if it is false, so is is_protected.
-  bool may_be_protected(const Address& address) const { return servers_.may_be_protected(address); }
+  bool may_be_protected(const Address& address) const {
+    return servers_.get_protected_addresses().may_contain(address);
+  }
+  /// Returns false only if no address of the /8 of the IPv4 `source` is protected or is a source of any rule.
+  bool may_be_special_source(uint32_t source) const { return are_special_networks_[source >> 24]; }
 
   /// Returns whether every protected prefix has Mode::kEnforce.
   bool is_enforced_everywhere() const { return is_enforced_everywhere_; }
@@ -118,6 +122,7 @@ class RuleSet {
   BlockMatcher block_rules_;
   Matcher other_rules_;
   HeaderScreen header_screen_;
+  std::array<bool, 256> are_special_networks_{};
 };
 
 }  // namespace seawall::rules

@@ -129,7 +129,7 @@ class ServerMap {
 
   Ipv4Range find_ipv4_range(const Address& address) const { return prefix_numbers_.find_ipv4_range(address); }
   bool is_protected(const Address& address) const { return prefix_numbers_.contains(address); }
-  bool may_be_protected(const Address& address) const { return prefix_numbers_.may_contain(address); }
+  const PrefixMap& get_protected_addresses() const { return prefix_numbers_; }
 
   /// Starts the memory reads of find_server.
   void prefetch_server(const CompiledPrefix& prefix, const Address& address) const {

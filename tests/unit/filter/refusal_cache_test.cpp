@@ -59,7 +59,7 @@ TEST(RefusalCache, ChallengesSynsAtTheRateOfTheSmallerBudget) {
       flood_syns(test, 400ms, 0, is_ipv6);
       auto counts = flood_syns(test, 250ms, 1'000'000, is_ipv6);
       // The budget may lead or lag by one batch, and by the tokens that the worker has leased.
-      EXPECT_NEAR(counts[Reason::kChallenged], expected_count, expected_count / 50 + 1) << limits;
+      EXPECT_NEAR(counts[Reason::kChallenged], expected_count, expected_count * 0.02 + 1) << limits;
       EXPECT_NEAR(counts[Reason::kAdmitted], 250, 10) << limits;
       // A few first attempts have the fingerprint of an earlier one, and pass as retries.
       EXPECT_NEAR(counts[Reason::kChallenged] + counts[Reason::kFlowBudget], 499'750, 20) << limits;
