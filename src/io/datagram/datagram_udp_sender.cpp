@@ -67,17 +67,18 @@ inline size_t UdpSender::select_message(size_t size, size_t index_min) {
   message.segment_count = 0;
   message.segment_capacity =
       size == 0 || size > segment_size_max_ ? 1 : std::min(segment_count_max_, kMessageSizeMax / size);
+  message.is_copied = size <= kCopySizeMax && message.segment_capacity > 1;
   message.vector_count = 0;
   return index;
 }
 
 inline void UdpSender::append_payload(Message& message, ByteView payload) {
-  auto* data = const_cast<uint8_t*>(payload.data());  // sendmmsg only reads it.
-  if (payload.size() <= kCopySizeMax && message.segment_capacity > 1) {
-    data = &message.copies[message.segment_count * payload.size()];
-    std::memcpy(data, payload.data(), payload.size());
+  const size_t position = message.segment_count++;
+  if (message.is_copied) {
+    std::memcpy(&message.copies[position * payload.size()], payload.data(), payload.size());
+    return;
   }
-  ++message.segment_count;
+  auto* data = const_cast<uint8_t*>(payload.data());  // sendmmsg only reads it.
   if (message.vector_count > 0) {
     iovec& last = message.vectors[message.vector_count - 1];
     if (static_cast<uint8_t*>(last.iov_base) + last.iov_len == data) {
@@ -89,6 +90,10 @@ inline void UdpSender::append_payload(Message& message, ByteView payload) {
 }
 
 mmsghdr UdpSender::make_header(Message& message) {
+  if (message.is_copied) {
+    message.vectors[0] = {message.copies.data(), message.segment_count * message.segment_size};
+    message.vector_count = 1;
+  }
   msghdr header{&destination_, destination_.get_size(), message.vectors.data(), message.vector_count};
   if (message.segment_count > 1) {
     header.msg_control = message.control.data();

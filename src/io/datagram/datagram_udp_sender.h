@@ -39,7 +39,8 @@ class UdpSender {
     size_t segment_size;
     size_t segment_count;
     size_t segment_capacity;
-    size_t vector_count;
+    bool is_copied;       ///< Its payloads are in `copies`.
+    size_t vector_count;  ///< If not.
     alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(uint16_t))> control;
     std::array<iovec, kSegmentCountMax> vectors;
     std::array<uint8_t, kSegmentCountMax * kCopySizeMax> copies;

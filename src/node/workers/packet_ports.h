@@ -6,7 +6,7 @@
 
 namespace seawall {
 
-/// The longest that a worker lets packets collect into a batch. See journal/datagram-batching.md.
+/// How long a worker lets packets collect into a batch; see ReceivePacer and journal/datagram-batching.md.
 inline constexpr std::chrono::microseconds kWorkerReceiveInterval{200};
 
 /// Binds the node's packet address and interfaces, with one port per worker.

@@ -191,6 +191,13 @@ TEST(ReceivePacer, DoesNotSleepAfterSparseReads) {
   EXPECT_LT(sleep_count, kReadCount);
 }
 
+TEST(ReceivePacer, WaitsLongerOnlyUnderLoadAndBoundsTheDelay) {
+  const ReceivePacer pacer(200us);
+  EXPECT_EQ(pacer.compute_period(20us), 200us);
+  EXPECT_EQ(pacer.compute_period(100us), 400us);
+  for (Duration work{}; work <= 400us; work += 10us) EXPECT_LE(pacer.compute_period(work) + work, 600us);
+}
+
 TEST(UdpPort, RefusesAnAddressThatAnotherGroupUses) {
   const auto group = open_udp_port_group({kLoopback}, 2);
   EXPECT_EQ(group[0]->get_local_endpoint(), group[1]->get_local_endpoint());
