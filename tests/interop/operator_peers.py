@@ -15,7 +15,7 @@ import sys
 import time
 from pathlib import Path
 
-from filter_router import build_udp
+from packets import build_udp
 
 EDITS_PER_SECOND = 10
 FLOOD_PACKETS_PER_SECOND = 8000

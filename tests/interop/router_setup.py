@@ -5,10 +5,10 @@ import socket
 from collections.abc import Callable
 from pathlib import Path
 
-from filter_router import build_udp
 from linked_cluster import open_socket
 from local_cluster import wait_until
 from namespace import Namespace
+from packets import build_udp
 from routed_site import (
     CLIENT_ADDRESSES,
     IPV6_SERVER,

@@ -7,9 +7,9 @@ import socket
 import struct
 
 import pytest
-from filter_router import build_udp
 from linked_cluster import open_socket
 from local_cluster import SEAWALL, wait_until
+from packets import build_udp
 from routed_site import CLIENT_ADDRESSES, IPV6_SERVER, TUNNEL_ADDRESSES, UDP_SERVER, RoutedSite
 from test_router_access import bind_socket
 

@@ -6,9 +6,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from filter_router import SERVER, Router, build_udp
 from linked_cluster import MACHINE, MACHINE_IPV6, ROUTER, ROUTER_IPV6, SWITCH, VXLAN_PORT, LinkedCluster, open_socket
 from local_cluster import wait_until
+from packets import SERVER, build_udp, encapsulate
 
 XDP_SETTING = 'xdp_interface = "eth0"'
 ETHERNET_HEADER = "0200000000aa 0200000000bb 0800"
@@ -43,7 +43,7 @@ def forward_flows(tunnel: socket.socket, sender: socket.socket, flow_count: int)
     source_ports = []
     for flow in range(flow_count):
         packet = build_udp(f"203.0.113.{flow}", 40000, SERVER, 27015, b"move")
-        sender.sendto(Router.encapsulate(packet), (MACHINE, VXLAN_PORT))
+        sender.sendto(encapsulate(packet), (MACHINE, VXLAN_PORT))
         datagram, source = tunnel.recvfrom(2000)
         assert datagram.endswith(packet)
         source_ports.append(source[1])
@@ -76,7 +76,7 @@ def test_fragments_share_the_outer_source_port_of_their_address_pair(cluster: Li
         # A first fragment, the last one and a whole datagram.
         fragments = [packet[:6] + bytes.fromhex(field) + packet[8:] for field in ("2000", "0008", "0000")]
         for fragment in fragments:
-            tunnel.sendto(Router.encapsulate(fragment), (MACHINE, VXLAN_PORT))
+            tunnel.sendto(encapsulate(fragment), (MACHINE, VXLAN_PORT))
         for fragment in fragments:
             datagram, source = tunnel.recvfrom(2000)
             assert datagram.endswith(fragment)
@@ -95,7 +95,7 @@ def test_interleaved_packets_of_two_routers_return_to_their_own(cluster: LinkedC
     packets = [build_udp("203.0.113.7", 40000, SERVER, 27015, bytes([index])) for index in range(60)]
     for _ in range(10):
         for index, packet in enumerate(packets):
-            tunnels[index % 2].sendto(Router.encapsulate(packet), (MACHINE, VXLAN_PORT))
+            tunnels[index % 2].sendto(encapsulate(packet), (MACHINE, VXLAN_PORT))
         for first_index, tunnel in enumerate(tunnels):
             assert sorted(tunnel.recv(2000)[-1] for _ in range(30)) == list(range(first_index, 60, 2))
 
@@ -117,7 +117,7 @@ def test_filter_forwards_after_its_xdp_interface_is_recreated(cluster: LinkedClu
 def test_filter_is_down_while_it_cannot_send(cluster: LinkedCluster, settings: str) -> None:
     cluster.edit_config(r"^next_hop = .*", f'next_hop = "203.0.113.1:{VXLAN_PORT}"')
     tunnel = start_filter(cluster, settings)
-    tunnel.sendto(Router.encapsulate(build_exchange(40000)[0]), (MACHINE, VXLAN_PORT))
+    tunnel.sendto(encapsulate(build_exchange(40000)[0]), (MACHINE, VXLAN_PORT))
     wait_until(lambda: cluster.get_status("filter-1")["state"] == "down", 10)
     reason = cluster.get_status("filter-1")["reason"]
     assert reason == "cannot send to the next hop 203.0.113.1:4789: Network is unreachable"

@@ -5,10 +5,10 @@ import socket
 import sys
 
 import pytest
-from filter_router import build_udp
 from linked_cluster import open_socket
 from local_cluster import PROTECTED_PREFIXES, wait_until
 from namespace import Namespace
+from packets import build_udp
 from routed_site import CLIENT_ADDRESSES, IPV6_SERVER, TUNNEL_ADDRESSES, UDP_SERVER, RoutedSite
 from router_setup import (
     NODE_ADDRESS,

@@ -23,6 +23,7 @@ def create_cluster(tmp_path: Path) -> Iterator[Callable[..., LocalCluster]]:
 
     yield create
     for cluster in clusters:
+        cluster.stop_nodes(*cluster.processes)
         cluster.stop()
     for cluster in clusters:
         for name, log in cluster.read_logs().items():

@@ -7,8 +7,8 @@ import time
 import tomllib
 from collections.abc import Callable
 
-from filter_router import SERVER, Router, build_ipv4, build_udp
 from local_cluster import LocalCluster
+from packets import SERVER, build_ipv4, build_udp, encapsulate
 
 
 def draw_source() -> str:
@@ -55,7 +55,7 @@ def send_flood(
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
         while sent_count < packets_per_second * seconds and not is_cancelled():
             for port in ports * 10:
-                sender.sendto(Router.encapsulate(build_packet()), ("127.0.0.1", port))
+                sender.sendto(encapsulate(build_packet()), ("127.0.0.1", port))
                 sent_count += 1
             time.sleep(max(0, start + sent_count / packets_per_second - time.monotonic()))
     return sent_count

@@ -1,4 +1,4 @@
-"""Simulated game clients, servers and TCP connections on a site_network.Network."""
+"""Simulated game clients, servers and TCP connections on a site_network.SiteNetwork."""
 
 import random
 import struct

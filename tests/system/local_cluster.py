@@ -77,13 +77,14 @@ def find_free_base_port() -> int:
 
 
 class LocalCluster:
-    """The files of `seawall init`, and after start() a running `seawall up`."""
+    """The files of `seawall init`, and its processes: `seawall up` after start(), or single nodes."""
 
     def __init__(self, directory: Path, *init_arguments: object) -> None:
         self.directory = directory
         self.base_port = find_free_base_port()
         self.next_hop = ("127.0.0.1", self.base_port + 1)
         self.supervisor: subprocess.Popen[bytes] | None = None
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}  # Those of start_nodes, by name.
         protect_arguments = [f"--protect={prefix}" for prefix in PROTECTED_PREFIXES]
         run_seawall("init", directory, "--base-port", self.base_port, *protect_arguments, *init_arguments)
 
@@ -100,6 +101,22 @@ class LocalCluster:
             self.supervisor.send_signal(signal.SIGINT)
             assert self.supervisor.wait(30) == 0
             self.supervisor = None
+
+    def start_nodes(self, *names: str, directory: Path | None = None, **popen_options: Any) -> None:
+        """Runs nodes without the supervisor, which would restart them. A name starts with its role."""
+        for name in names:
+            assert name not in self.processes, f"{name} is running"
+            command = [str(SEAWALL), name.split("-")[0], "--name", name, "--cluster", str(directory or self.directory)]
+            self.processes[name] = subprocess.Popen(command, **popen_options)
+
+    def stop_nodes(self, *names: str, signal_number: int = signal.SIGKILL) -> list[int]:
+        """Signals all of these nodes of start_nodes at once, and returns their exit codes."""
+        for name in names:
+            self.processes[name].send_signal(signal_number)
+        exit_codes = [self.processes[name].wait(30) for name in names]
+        for name in names:
+            del self.processes[name]
+        return exit_codes
 
     def restore(self, *arguments: object) -> Path:
         """Replaces the stopped cluster by a restore of its own directory. Returns the new path of that directory."""
@@ -118,6 +135,12 @@ class LocalCluster:
         """Returns the status of each node by name."""
         status = json.loads(self.run("status", "--json", expected_exit_code=None).stdout)
         return {node["name"]: node for node in status["nodes"]}
+
+    def push_rules(self, text: str) -> None:
+        """Pushes `text`, which states no version, as the next one."""
+        path = self.directory / "pushed.toml"
+        path.write_text(f"version = {self.get_nodes()['filter-1']['rule_version'] + 1}\n{text}")
+        self.run("rules", "push", path, "--confirm")
 
     def get_monitor_url(self, name: str) -> str:
         nodes = tomllib.loads((self.directory / "cluster.toml").read_text())["node"]

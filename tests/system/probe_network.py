@@ -1,24 +1,32 @@
-"""Plays the router, the mirror and the next hop of a loopback cluster, one packet at a time.
+"""The emulated router: it plays the router, the mirror and the next hop of a loopback cluster, one packet at a time.
 
 Network --VXLAN--> filter --VXLAN--> Network (the next hop)
 Network --VXLAN--> tracker (the mirror of both directions)
+
+site_network.py adds an event loop for floods, and bfd_responder.py the BFD sessions.
 """
 
 import contextlib
 import ipaddress
 import itertools
+import select
 import socket
 import struct
 import threading
+import tomllib
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, Self
 
+import packets
 from local_cluster import LocalCluster, wait_until
+from packets import build_udp, encapsulate
 
 CLIENT = "203.0.113.7"
 SERVER = "198.51.100.7"
 SERVER_PORT = 25565
 SYN, RST, ACK = 0x02, 0x04, 0x10
+RECEIVE_TIMEOUT, PROBE_TIMEOUT = 30, 0.5
+# The VXLAN and Ethernet headers of IPv4 in the tunnels of deploy/router.
 ENCAPSULATION = bytes.fromhex("0800000000000100 020000000002 020000000003 0800")
 
 
@@ -36,17 +44,45 @@ def build_tcp_packet(client_port: int, flags: int, sequence: int, acknowledgemen
     return header + compute_checksum(header + addresses) + addresses + tcp
 
 
+def parse_socket_address(text: str) -> tuple[str, int]:
+    host, port = text.rsplit(":", 1)
+    return host, int(port)
+
+
 class Network:
     def __init__(self, cluster: LocalCluster) -> None:
         self.cluster = cluster
+        nodes = tomllib.loads((cluster.directory / "cluster.toml").read_text())["node"]
+        self.filter_addresses, self.tracker_addresses = (
+            [parse_socket_address(node["packet_address"]) for node in nodes if node["role"] == role]
+            for role in ("filter", "tracker")
+        )
         self.socket = socket.socket(type=socket.SOCK_DGRAM)
         self.socket.bind(cluster.next_hop)
-        self.socket.settimeout(0.5)
+        self.socket.settimeout(RECEIVE_TIMEOUT)
         self.sequence_numbers = itertools.count(2000)
 
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.socket.close()
+
     def send_packet(self, node: dict[str, Any], packet: bytes) -> None:
-        host, port = node["packet_address"].split(":")
-        self.socket.sendto(ENCAPSULATION + packet, (host, int(port)))
+        self.socket.sendto(encapsulate(packet), parse_socket_address(node["packet_address"]))
+
+    def send_to_first_filter(self, *ip_packets: bytes) -> None:
+        for packet in ip_packets:
+            self.socket.sendto(encapsulate(packet), self.filter_addresses[0])
+
+    def mirror_exchange(self, remote: str, remote_port: int) -> None:
+        """Shows a tracker enough of a UDP flow with packets.SERVER to make it a weak session."""
+        for packet in (
+            build_udp(remote, remote_port, packets.SERVER, 27015, b"join"),
+            build_udp(packets.SERVER, 27015, remote, remote_port, b"welcome"),
+            build_udp(remote, remote_port, packets.SERVER, 27015, b"move"),
+        ):
+            self.socket.sendto(encapsulate(packet), self.tracker_addresses[0])
 
     @contextlib.contextmanager
     def repeat_packet(self, node: dict[str, Any], packet: bytes, interval_seconds: float = 0.002) -> Iterator[None]:
@@ -82,10 +118,9 @@ class Network:
         """Probes with SYN and RST together, which no rule admits without a session."""
         packet = build_tcp_packet(client_port, SYN | RST, next(self.sequence_numbers), 0, is_inbound=True)
         self.send_packet(node, packet)
-        with contextlib.suppress(TimeoutError):
-            while packet not in self.socket.recv(65536):
-                pass
-            return True
+        while select.select([self.socket], [], [], PROBE_TIMEOUT)[0]:
+            if packet in self.socket.recv(65536):
+                return True
         return False
 
     def require_session_everywhere(self, client_port: int) -> None:

@@ -1,4 +1,4 @@
-"""The router, mirror and next hop of a whole loopback cluster, as an event loop for simulated clients and floods.
+"""An event loop for simulated clients and floods, on the emulated router of probe_network.py.
 
 All simulated addresses exist only inside VXLAN datagrams that travel between sockets on 127.0.0.1.
 """
@@ -14,14 +14,14 @@ import socket
 import struct
 import sys
 import time
-import tomllib
 import zlib
 from typing import NamedTuple
+
+from probe_network import ENCAPSULATION, Network
 
 TCP, UDP = 6, 17
 FIN, SYN, RST, ACK = 1, 2, 4, 16
 MORE_FRAGMENTS = 0x2000
-ENCAPSULATION = bytes.fromhex("0800000000000100 020000000002 020000000001 0800")  # VXLAN and Ethernet headers.
 IP_HEADER, UDP_HEADER, TCP_HEADER = struct.Struct("!BBHHHBBHII"), struct.Struct("!HHHH"), struct.Struct("!HHIIBBHHH")
 FLOW_FIELDS = struct.Struct("!28xHxB2xIIHH")
 TRANSPORT_OFFSET = len(ENCAPSULATION) + IP_HEADER.size
@@ -71,12 +71,7 @@ def build_tcp(source, destination, flags, sequence, acknowledgement=0, payload=b
     return build_ip(TCP, source[0], destination[0], header + payload)
 
 
-def parse_socket_address(text):
-    host, port = text.rsplit(":", 1)
-    return host, int(port)
-
-
-class Network:
+class SiteNetwork(Network):
     """An event loop that acts as the router, the next hop, and a lossless mirror after the filters.
 
     Floods and clients share one queue that is ordered by due time. A client's packet therefore has a random position
@@ -84,37 +79,29 @@ class Network:
     """
 
     def __init__(self, cluster, protected_prefix, round_trip_range):
-        self.cluster, self.round_trip_range = cluster, round_trip_range
+        super().__init__(cluster)
+        self.round_trip_range = round_trip_range
         self.protected_addresses = get_address_range(protected_prefix)
-        nodes = tomllib.loads((cluster.directory / "cluster.toml").read_text())["node"]
-        self.filter_addresses, self.tracker_addresses = (
-            [parse_socket_address(node["packet_address"]) for node in nodes if node["role"] == role]
-            for role in ("filter", "tracker")
-        )
         self.routes = list(self.filter_addresses)
-        self.sender, self.receiver = socket.socket(type=socket.SOCK_DGRAM), socket.socket(type=socket.SOCK_DGRAM)
+        self.sender = socket.socket(type=socket.SOCK_DGRAM)  # Unlike the next hop's socket, it blocks.
         try:
-            self.receiver.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 128 << 20)
+            self.socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 128 << 20)
         except PermissionError:
-            self.receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 128 << 20)
-        self.receiver.setsockopt(socket.SOL_UDP, UDP_GRO, 1)
-        self.receiver.bind(cluster.next_hop)
-        self.receiver.setblocking(False)
+            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 128 << 20)
+        self.socket.setsockopt(socket.SOL_UDP, UDP_GRO, 1)
+        self.socket.setblocking(False)
         self.handlers = {}  # By (protocol, destination endpoint). Later fragments have port 0.
         self.send_queues = collections.defaultdict(list)  # Frames by a node's packet address.
         self.events, self.event_numbers = [], itertools.count()
         self.current_time, self.max_lag = 0.0, 0.0
 
-    def __enter__(self):
-        return self
-
     def __exit__(self, exception_type, *_):
-        with self.sender, self.receiver:
+        with self.sender, self.socket:
             if exception_type is None:
                 self.check_validity()
 
     def check_validity(self):
-        drop_count = struct.unpack("9I", self.receiver.getsockopt(socket.SOL_SOCKET, SO_MEMINFO, 36))[8]
+        drop_count = struct.unpack("9I", self.socket.getsockopt(socket.SOL_SOCKET, SO_MEMINFO, 36))[8]
         assert drop_count == 0, f"the next hop's socket dropped {drop_count} datagrams; raise net.core.rmem_max"
         assert self.max_lag <= MAX_LAG_SECONDS, f"the loop was {self.max_lag:.1f} s late, so it did not hold its rates"
 
@@ -158,7 +145,7 @@ class Network:
     def receive_frames(self):
         with contextlib.suppress(BlockingIOError):
             while True:
-                data, control, _, _ = self.receiver.recvmsg(65536, socket.CMSG_SPACE(4))
+                data, control, _, _ = self.socket.recvmsg(65536, socket.CMSG_SPACE(4))
                 size = int.from_bytes(control[0][2], sys.byteorder) if control else len(data)
                 for offset in range(0, len(data), size):
                     self.deliver_forwarded(data[offset : offset + size])

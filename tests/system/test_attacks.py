@@ -21,10 +21,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from filter_router import SERVER, Router, build_udp
 from floods import FLOODS, draw_port, send_flood
-from local_cluster import REPOSITORY, SEAWALL, LocalCluster, pause_process, wait_until
+from local_cluster import REPOSITORY, LocalCluster, pause_process, wait_until
 from monitored_site import read_metrics
+from packets import SERVER, build_udp
+from probe_network import Network
 from test_admin_api import send_request
 from test_status_page import PHONE_WIDTH, read_table, set_screen_width
 
@@ -76,7 +77,7 @@ def test_an_attack_on_one_customer_of_an_address_shows_everywhere(cluster: Local
         cluster.run("rules", "add-server", SERVER, f"udp/{port}", "--name", name)
     with flood_in_background(cluster, lambda: build_udp(ATTACKER, draw_port(), SERVER, 27015, bytes(72))):
         wait_until(lambda: list_attacks(cluster))
-        with Router(cluster) as router:
+        with Network(cluster) as router:
             for port in range(5000, 5003):
                 router.mirror_exchange("203.0.113.7", port)
         wait_until(lambda: list_attacks(cluster)[0]["duration_seconds"] > 3)
@@ -167,12 +168,9 @@ def test_an_attack_and_its_webhook_outlast_the_collector_and_a_restart(cluster: 
 def test_another_voter_calls_the_webhook_if_the_collector_lacks_the_url(create_cluster, tmp_path: Path) -> None:
     cluster = create_cluster("--filters", 1)
     collector_directory = shutil.copytree(cluster.directory, tmp_path / "collector")
-    with serve_webhook(cluster) as webhook, contextlib.ExitStack() as stack:
-        for name in ("tracker-1", "tracker-2", "tracker-3", "filter-1"):
-            directory = collector_directory if name == "tracker-1" else cluster.directory
-            command = [SEAWALL, name.partition("-")[0], "--name", name, "--cluster", directory]
-            node = stack.enter_context(subprocess.Popen(command))
-            stack.callback(node.kill)
+    with serve_webhook(cluster) as webhook:
+        cluster.start_nodes("tracker-1", directory=collector_directory)
+        cluster.start_nodes("tracker-2", "tracker-3", "filter-1")
         cluster.wait_until_ready()
         with flood_in_background(cluster, FLOODS["syn"]):
             wait_until(lambda: webhook.calls)

@@ -150,13 +150,8 @@ def test_a_forced_recovery_starts_two_voters_without_the_filters(cluster: LocalC
     assert "needs no recovery" in cluster.run("cluster", "recover", expected_exit_code=1).stderr
     cluster.stop()
     names = ("tracker-1", "tracker-2")
-    voters = [subprocess.Popen([SEAWALL, "tracker", "--name", name, "--cluster", cluster.directory]) for name in names]
-    try:
-        wait_until(lambda: all(cluster.get_nodes()[name]["state"] == "down" for name in names))
-        cluster.run("cluster", "recover")
-        wait_until(lambda: all(cluster.get_nodes()[name]["state"] == "ready" for name in names))
-        assert cluster.get_nodes()["tracker-1"]["session_count"] == 1
-    finally:
-        for voter in voters:
-            voter.send_signal(signal.SIGINT)
-            voter.wait()
+    cluster.start_nodes(*names)
+    wait_until(lambda: all(cluster.get_nodes()[name]["state"] == "down" for name in names))
+    cluster.run("cluster", "recover")
+    wait_until(lambda: all(cluster.get_nodes()[name]["state"] == "ready" for name in names))
+    assert cluster.get_nodes()["tracker-1"]["session_count"] == 1

@@ -6,9 +6,10 @@ import socket
 from ipaddress import IPv4Address
 
 import pytest
-from filter_router import SERVER, push_rules
 from local_cluster import LocalCluster, wait_until
-from site_network import ACK, build_tcp, build_udp, parse_socket_address
+from packets import SERVER
+from probe_network import parse_socket_address
+from site_network import ACK, build_tcp, build_udp
 
 CLIENT = IPv4Address("192.0.2.7")
 VOICE_ENDPOINT = (int(IPv4Address(SERVER)), 64738)
@@ -35,7 +36,7 @@ def start_voice_flow(cluster: LocalCluster, name: str, client_port: int) -> str:
 
 
 def reach_companion_limit(cluster: LocalCluster) -> None:
-    push_rules(cluster, '[[protected]]\nprefix = "198.51.100.0/24"\nservices = ["tcp/64738", "udp/64738:mumble"]')
+    cluster.push_rules('[[protected]]\nprefix = "198.51.100.0/24"\nservices = ["tcp/64738", "udp/64738:mumble"]')
     control_endpoint = (int(CLIENT), 40000)
     segments = [
         build_tcp(VOICE_ENDPOINT, control_endpoint, ACK, 500),
@@ -73,7 +74,7 @@ def test_the_limit_holds_after_the_trackers_restart(cluster: LocalCluster) -> No
 
 def test_upgraded_companions_count_at_another_tracker(cluster: LocalCluster) -> None:
     services = 'services = ["tcp/64738", "udp/64738:mumble"]'
-    push_rules(cluster, f'[[protected]]\nprefix = "198.51.100.0/24"\nmode = "observe"\n{services}')
+    cluster.push_rules(f'[[protected]]\nprefix = "198.51.100.0/24"\nmode = "observe"\n{services}')
     ports = range(50000, 50004)
     assert "strong" not in {start_voice_flow(cluster, "tracker-1", port) for port in ports}
     client = (int(CLIENT), 40000)

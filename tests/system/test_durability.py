@@ -2,10 +2,9 @@
 
 import shutil
 import signal
-import subprocess
 from collections.abc import Callable
 
-from local_cluster import SEAWALL, LocalCluster, wait_until
+from local_cluster import LocalCluster, wait_until
 from probe_network import Network
 
 
@@ -23,18 +22,11 @@ def test_a_stop_replaces_deleted_images(cluster: LocalCluster) -> None:
 
 def test_a_voter_that_cannot_save_its_table_exits_with_1(create_cluster: Callable[..., LocalCluster]) -> None:
     cluster = create_cluster("--trackers", 2, "--filters", 1)
-    processes = [
-        subprocess.Popen([SEAWALL, name.split("-")[0], "--name", name, "--cluster", cluster.directory])
-        for name in ("tracker-1", "tracker-2", "filter-1")
-    ]
-    try:
-        cluster.wait_until_ready()
-        shutil.move(cluster.directory / "data" / "tracker-1", cluster.directory / "moved")
-        (cluster.directory / "data" / "tracker-1").touch()
-    finally:
-        for process in processes:
-            process.send_signal(signal.SIGINT)
-    assert [process.wait(30) for process in processes] == [1, 0, 0]
+    cluster.start_nodes("tracker-1", "tracker-2", "filter-1")
+    cluster.wait_until_ready()
+    shutil.move(cluster.directory / "data" / "tracker-1", cluster.directory / "moved")
+    (cluster.directory / "data" / "tracker-1").touch()
+    assert cluster.stop_nodes(*cluster.processes, signal_number=signal.SIGINT) == [1, 0, 0]
 
 
 def test_a_voter_with_an_unreadable_image_refuses_to_start_as_a_non_voter(cluster: LocalCluster) -> None:

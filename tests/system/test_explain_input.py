@@ -4,8 +4,8 @@ import struct
 from pathlib import Path
 
 import pytest
-from filter_router import SERVER, build_udp
 from local_cluster import run_seawall
+from packets import SERVER, build_udp
 
 ETHERNET_HEADER = bytes(12) + b"\x08\x00"
 

@@ -15,8 +15,9 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from filter_router import SERVER, Router, build_ipv4, build_udp, push_rules
 from local_cluster import REPOSITORY, LocalCluster, run_seawall, wait_until
+from packets import SERVER, build_ipv4, build_udp, encapsulate
+from probe_network import Network
 
 PLAYER = "192.0.2.1"
 RULES = """
@@ -35,10 +36,10 @@ REFLECTION = build_udp("192.0.2.9", 123, SERVER, 27015, bytes(440))
 
 
 @pytest.fixture
-def router(create_cluster: Callable[..., LocalCluster]) -> Iterator[Router]:
+def router(create_cluster: Callable[..., LocalCluster]) -> Iterator[Network]:
     cluster = create_cluster("--filters", 1).start()
-    push_rules(cluster, RULES.format(mode="enforce"))
-    with Router(cluster) as result:
+    cluster.push_rules(RULES.format(mode="enforce"))
+    with Network(cluster) as result:
         yield result
 
 
@@ -59,15 +60,15 @@ def repeat_in_background(action: Callable[[], None], interval_seconds: float) ->
         thread.join()
 
 
-def test_forwards_unchanged_and_only_from_listed_routers(router: Router) -> None:
+def test_forwards_unchanged_and_only_from_listed_routers(router: Network) -> None:
     with socket.socket(type=socket.SOCK_DGRAM) as unlisted:
         unlisted.bind(("127.0.0.77", 0))
-        unlisted.sendto(router.encapsulate(build_udp(PLAYER, 4000, SERVER, 27015, b"x")), router.filter_address)
-    router.socket.sendto(b"short", router.filter_address)
-    router.send(REFLECTION)
-    router.send(JOIN + bytes(20))
+        unlisted.sendto(encapsulate(build_udp(PLAYER, 4000, SERVER, 27015, b"x")), router.filter_addresses[0])
+    router.socket.sendto(b"short", router.filter_addresses[0])
+    router.send_to_first_filter(REFLECTION)
+    router.send_to_first_filter(JOIN + bytes(20))
     forwarded = router.socket.recv(2000)
-    sent = router.encapsulate(JOIN + bytes(20))
+    sent = encapsulate(JOIN + bytes(20))
     assert forwarded == sent[:8] + bytes.fromhex("020000000001 020000000002") + sent[20:]
 
     counters = router.cluster.get_nodes()["filter-1"]["counters"]
@@ -80,7 +81,7 @@ def test_forwards_unchanged_and_only_from_listed_routers(router: Router) -> None
 
 
 def test_sheds_a_flood_and_reports_pressure_only_during_a_backlog(
-    router: Router, request: pytest.FixtureRequest
+    router: Network, request: pytest.FixtureRequest
 ) -> None:
     def get_status() -> dict:
         return router.cluster.get_nodes()["filter-1"]
@@ -88,11 +89,11 @@ def test_sheds_a_flood_and_reports_pressure_only_during_a_backlog(
     if get_status()["counters"]["port_problem"]["small_receive_buffer"]:
         request.applymarker(pytest.mark.xfail(raises=AssertionError, reason="a small receive buffer holds no backlog"))
     flood = [build_udp("192.0.2.9", 1024 + index, SERVER, 27015, bytes(1)) for index in range(30_000)]
-    push_rules(router.cluster, RULES.format(mode="enforce") + "[limits.default]\nflows_per_second = 1\n")
+    router.cluster.push_rules(RULES.format(mode="enforce") + "[limits.default]\nflows_per_second = 1\n")
     pid = get_status()["pid"]
     os.kill(pid, signal.SIGSTOP)
     try:
-        router.send(*flood * 3)
+        router.send_to_first_filter(*flood * 3)
     finally:
         os.kill(pid, signal.SIGCONT)
     wait_until(lambda: get_status().get("under_pressure"))
@@ -101,12 +102,14 @@ def test_sheds_a_flood_and_reports_pressure_only_during_a_backlog(
     assert dropped["overload"] > 0
 
     # From another address, because the flood's may have used up its allowance, which is another reason.
-    router.send(*(build_udp("192.0.2.10", 5400 + index, SERVER, 27015, bytes(1)) for index in range(20)))
+    router.send_to_first_filter(
+        *(build_udp("192.0.2.10", 5400 + index, SERVER, 27015, bytes(1)) for index in range(20))
+    )
     wait_until(lambda: get_status()["counters"]["dropped"]["flow_budget"] > dropped["flow_budget"])
     assert get_status()["counters"]["dropped"]["overload"] == dropped["overload"]
 
 
-def test_explain_asks_the_cluster_without_changing_it(router: Router) -> None:
+def test_explain_asks_the_cluster_without_changing_it(router: Network) -> None:
     def explain(source: str) -> tuple[str, str, str | None]:
         result = router.cluster.run_json("explain", "udp", source, f"{SERVER}:27015")
         return result["verdict"], result["reason"], result["rule"]
@@ -118,9 +121,9 @@ def test_explain_asks_the_cluster_without_changing_it(router: Router) -> None:
     wait_until(lambda: explain(f"{PLAYER}:5000") == ("forward", "established", None))
 
 
-def test_top_and_capture_show_the_attack(router: Router, tmp_path: Path) -> None:
+def test_top_and_capture_show_the_attack(router: Network, tmp_path: Path) -> None:
     path = tmp_path / "attack.pcapng"
-    with repeat_in_background(lambda: router.send(JOIN, *[REFLECTION] * 9), 0.005):
+    with repeat_in_background(lambda: router.send_to_first_filter(JOIN, *[REFLECTION] * 9), 0.005):
         report = router.cluster.run_json("top")
         assert "drop deny_rule (rule ntp)" in router.cluster.run("top").stdout
         router.cluster.run("capture", path, "--drops", "--count", 25, "--snap-length", 64)
@@ -132,21 +135,21 @@ def test_top_and_capture_show_the_attack(router: Router, tmp_path: Path) -> None
     assert "exists" in router.cluster.run("capture", path, expected_exit_code=1).stderr
 
 
-def test_top_shows_the_packets_of_an_unlisted_router(router: Router) -> None:
+def test_top_shows_the_packets_of_an_unlisted_router(router: Network) -> None:
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
         sender.bind(("127.0.0.200", 0))
-        with repeat_in_background(lambda: sender.sendto(Router.encapsulate(JOIN), router.filter_address), 0.005):
+        with repeat_in_background(lambda: sender.sendto(encapsulate(JOIN), router.filter_addresses[0]), 0.005):
             assert "drop unlisted_router" in router.cluster.run("top", "--drops", "--duration", "2s").stdout
 
 
-def test_capture_keeps_to_a_low_rate(router: Router, tmp_path: Path) -> None:
+def test_capture_keeps_to_a_low_rate(router: Network, tmp_path: Path) -> None:
     path = tmp_path / "slow.pcapng"
-    with repeat_in_background(lambda: router.send(*[REFLECTION] * 10), 0.005):
+    with repeat_in_background(lambda: router.send_to_first_filter(*[REFLECTION] * 10), 0.005):
         router.cluster.run("capture", path, "--rate", 1, "--duration", "1500ms")
     assert 1 <= path.read_bytes().count(b"drop deny_rule") <= 3
 
 
-def test_the_sampler_of_a_disconnected_client_is_released(router: Router) -> None:
+def test_the_sampler_of_a_disconnected_client_is_released(router: Network) -> None:
     def start_sampler() -> bool:
         with router.cluster.open_admin_request("filter-1", "GET", "/v1/filter/samples?duration_ms=300000") as response:
             return response.status == 200
@@ -162,9 +165,9 @@ def test_a_sample_of_flows_fails_if_its_filter_withdraws(cluster: LocalCluster) 
             response.read()
 
 
-def test_coverage_is_safe_once_running_flows_are_adopted(router: Router) -> None:
-    push_rules(router.cluster, RULES.format(mode="observe"))
-    with repeat_in_background(lambda: router.send(JOIN, REFLECTION), 0.02):
+def test_coverage_is_safe_once_running_flows_are_adopted(router: Network) -> None:
+    router.cluster.push_rules(RULES.format(mode="observe"))
+    with repeat_in_background(lambda: router.send_to_first_filter(JOIN, REFLECTION), 0.02):
         result = router.cluster.run("coverage", "--duration", "6s", expected_exit_code=1)
         assert f"udp {SERVER}:27015 provisional" in result.stdout
         assert result.stderr.count("sampling for up to 6s") > 1
@@ -175,18 +178,18 @@ def test_coverage_is_safe_once_running_flows_are_adopted(router: Router) -> None
 
 
 @pytest.mark.parametrize("prefix_mode", ["bypass", "enforce"])
-def test_coverage_lists_a_server_with_its_own_mode_separately(router: Router, prefix_mode: str) -> None:
-    push_rules(router.cluster, RULES.format(mode=prefix_mode))
+def test_coverage_lists_a_server_with_its_own_mode_separately(router: Network, prefix_mode: str) -> None:
+    router.cluster.push_rules(RULES.format(mode=prefix_mode))
     router.cluster.run("rules", "mode", SERVER, "observe")
-    with repeat_in_background(lambda: router.send(JOIN), 0.02):
+    with repeat_in_background(lambda: router.send_to_first_filter(JOIN), 0.02):
         result = router.cluster.run("coverage", "--duration", "6s", "--json", expected_exit_code=1)
     (row,) = json.loads(result.stdout)["prefixes"]
     assert (row["prefix"].removesuffix("/32"), row["mode"], row["uncovered_flows"]) == (SERVER, "observe", 1)
 
 
 def test_coverage_of_some_filters_is_never_safe(cluster: LocalCluster) -> None:
-    push_rules(cluster, RULES.format(mode="observe"))
-    with Router(cluster) as router, repeat_in_background(lambda: router.send(JOIN), 0.02):
+    cluster.push_rules(RULES.format(mode="observe"))
+    with Network(cluster) as router, repeat_in_background(lambda: router.send_to_first_filter(JOIN), 0.02):
         router.mirror_exchange(PLAYER, 5000)
         wait_until(lambda: cluster.get_nodes()["filter-1"]["session_count"] == 1)
         result = cluster.run("coverage", "--duration", "5s", "--filter", "filter-1", "--json", expected_exit_code=1)
@@ -202,7 +205,7 @@ def test_block_note_follows_a_servers_own_mode(create_cluster: Callable[..., Loc
         ("observe", "enforce", "observe, except at the servers whose own mode is enforce"),
     ):
         cluster.run("rules", "mode", SERVER, server_mode)
-        push_rules(cluster, RULES.format(mode=prefix_mode))
+        cluster.push_rules(RULES.format(mode=prefix_mode))
         result = cluster.run("rules", "block", PLAYER, "--for", "1h")
         assert expected_note in result.stdout + result.stderr
 
@@ -226,8 +229,8 @@ def rules_path(tmp_path: Path) -> Path:
         (101, lambda packet: packet),
         (113, lambda packet: bytes(14) + b"\x08\x00" + packet),
         (276, lambda packet: b"\x08\x00" + bytes(18) + packet),
-        (101, lambda packet: build_udp("10.0.0.1", 1, "10.0.0.2", 4789, Router.encapsulate(packet))),
-        (101, lambda packet: build_ipv4("10.0.0.1", "10.0.0.2", 47, b"\0\0\x88\xbe" + Router.encapsulate(packet)[8:])),
+        (101, lambda packet: build_udp("10.0.0.1", 1, "10.0.0.2", 4789, encapsulate(packet))),
+        (101, lambda packet: build_ipv4("10.0.0.1", "10.0.0.2", 47, b"\0\0\x88\xbe" + encapsulate(packet)[8:])),
     ],
     ids=["ethernet", "raw", "cooked", "cooked-2", "vxlan", "erspan"],
 )
@@ -244,7 +247,7 @@ def test_explain_replays_a_capture(rules_path: Path, link_type: int, wrap: Calla
 
 def test_explain_classifies_the_outer_packet_of_a_tunnel_to_a_server(rules_path: Path) -> None:
     path = rules_path.with_name("tunnel.pcap")
-    write_capture(path, 101, [build_udp(PLAYER, 5000, SERVER, 4789, Router.encapsulate(JOIN))])
+    write_capture(path, 101, [build_udp(PLAYER, 5000, SERVER, 4789, encapsulate(JOIN))])
     assert "drop closed_port" in run_seawall("explain", path, "--rules", rules_path).stdout
 
 

@@ -3,10 +3,9 @@
 import contextlib
 import os
 import signal
-import subprocess
 from collections.abc import Callable
 
-from local_cluster import SEAWALL, LocalCluster, wait_until
+from local_cluster import LocalCluster, wait_until
 
 
 def fill_pipe(descriptor: int) -> None:
@@ -20,13 +19,8 @@ def fill_pipe(descriptor: int) -> None:
 def test_node_exits_while_standard_error_is_blocked(create_cluster: Callable[..., LocalCluster]) -> None:
     cluster = create_cluster("--filters", 1)
     read_descriptor, write_descriptor = os.pipe()
-    command = [SEAWALL, "filter", "--name", "filter-1", "--cluster", cluster.directory]
     with open(read_descriptor, "rb"), open(write_descriptor, "wb") as pipe:
         fill_pipe(write_descriptor)
-        with subprocess.Popen(command, stderr=pipe) as process:
-            try:
-                wait_until(lambda: cluster.get_nodes()["filter-1"]["state"] == "down")
-                process.send_signal(signal.SIGINT)
-                assert process.wait(30) == 0
-            finally:
-                process.kill()
+        cluster.start_nodes("filter-1", stderr=pipe)
+        wait_until(lambda: cluster.get_nodes()["filter-1"]["state"] == "down")
+        assert cluster.stop_nodes("filter-1", signal_number=signal.SIGINT) == [0]

@@ -8,13 +8,12 @@ import json
 import os
 import shutil
 import signal
-import subprocess
 import time
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from local_cluster import SEAWALL, LocalCluster, find_thread_id, pause_process, wait_until
+from local_cluster import LocalCluster, find_thread_id, pause_process, wait_until
 from paused_thread import PTRACE_DETACH, PTRACE_INTERRUPT, PTRACE_SEIZE, WAIT_FOR_ANY_THREAD
 from probe_network import ACK, Network, build_tcp_packet
 
@@ -237,15 +236,12 @@ def test_a_bypassed_filter_without_a_table_exports_nothing(create_cluster, tmp_p
     cluster = create_cluster("--filters", 1)
     backup = tmp_path / "sessions.csv"
     backup.write_text("the earlier export")
-    with subprocess.Popen([SEAWALL, "filter", "--name", "filter-1", "--cluster", cluster.directory]) as process:
-        try:
-            wait_for_state(cluster, "filter-1", "down")
-            cluster.run("bypass", "on", "--all")
-            wait_for_state(cluster, "filter-1", "degraded")
-            cluster.run("sessions", "export", backup, expected_exit_code=1)
-            assert cluster.send_admin_request("filter-1", "GET", "/v1/sessions/export")[0] == 503
-        finally:
-            process.send_signal(signal.SIGINT)
+    cluster.start_nodes("filter-1")
+    wait_for_state(cluster, "filter-1", "down")
+    cluster.run("bypass", "on", "--all")
+    wait_for_state(cluster, "filter-1", "degraded")
+    cluster.run("sessions", "export", backup, expected_exit_code=1)
+    assert cluster.send_admin_request("filter-1", "GET", "/v1/sessions/export")[0] == 503
     assert backup.read_text() == "the earlier export"
 
 
@@ -295,17 +291,14 @@ def test_the_bypass_needs_no_tracker_and_survives_a_restart(create_cluster: Call
     cluster = create_cluster("--filters", 1)
     network = Network(cluster)
     for setting, state_before, state_after in (("on", "down", "degraded"), ("off", "degraded", "down")):
-        with subprocess.Popen([SEAWALL, "filter", "--name", "filter-1", "--cluster", cluster.directory]) as process:
-            try:
-                wait_for_state(cluster, "filter-1", state_before)
-                assert network.is_forwarded(cluster.get_nodes()["filter-1"], 40000) == (setting == "off")
-                cluster.run("bypass", setting, "--all")
-                node = cluster.get_nodes()["filter-1"]
-                assert node["state"] == state_after
-                assert network.is_forwarded(node, 40000) == (setting == "on")
-            finally:
-                process.send_signal(signal.SIGINT)
-        assert process.returncode == 0
+        cluster.start_nodes("filter-1")
+        wait_for_state(cluster, "filter-1", state_before)
+        assert network.is_forwarded(cluster.get_nodes()["filter-1"], 40000) == (setting == "off")
+        cluster.run("bypass", setting, "--all")
+        node = cluster.get_nodes()["filter-1"]
+        assert node["state"] == state_after
+        assert network.is_forwarded(node, 40000) == (setting == "on")
+        assert cluster.stop_nodes("filter-1", signal_number=signal.SIGINT) == [0]
 
 
 def test_a_node_refuses_a_wrong_name_a_second_process_and_a_foreign_disk(

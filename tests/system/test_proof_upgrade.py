@@ -10,8 +10,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from filter_router import Router, build_ipv4
 from local_cluster import run_seawall, wait_until
+from packets import build_ipv4, encapsulate
 from probe_network import ACK, CLIENT, RST, SERVER_PORT, SYN
 from scenario_runner import start_lab
 
@@ -47,7 +47,7 @@ def build_copy(client_port: int, flags: int, sequence: int = 0, acknowledgement:
     ends = [(CLIENT, client_port), (SERVER, SERVER_PORT)]
     source, destination = reversed(ends) if flags == SYN | ACK else ends
     segment = struct.pack("!HHIIBBHI", source[1], destination[1], sequence, acknowledgement, 5 << 4, flags, 65535, 0)
-    return Router.encapsulate(build_ipv4(source[0], destination[0], socket.IPPROTO_TCP, segment))
+    return encapsulate(build_ipv4(source[0], destination[0], socket.IPPROTO_TCP, segment))
 
 
 def test_refresh_does_not_undo_a_proof_upgrade(cluster_directory: Path) -> None:

@@ -5,14 +5,13 @@ import os
 import re
 import shutil
 import signal
-import subprocess
 import time
 import tomllib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from local_cluster import SEAWALL, LocalCluster, pause_process, run_seawall, wait_until
+from local_cluster import LocalCluster, pause_process, run_seawall, wait_until
 from test_earlier_files import RELEASED_FIXTURE
 from test_init import HOST_ARGUMENTS, HOST_LIST
 from test_lost_change_log import change_rules, write_rules
@@ -29,34 +28,9 @@ def site(create_cluster: Callable[..., LocalCluster]) -> LocalCluster:
     return create_cluster("--filters", 2).start()
 
 
-class NodeProcesses:
-    """Runs nodes without the supervisor, which would restart them."""
-
-    def __init__(self, site: LocalCluster) -> None:
-        self.site = site
-        self.processes: dict[str, subprocess.Popen[bytes]] = {}
-
-    def start_nodes(self, names: Iterable[str]) -> None:
-        for name in names:
-            command = [str(SEAWALL), name.split("-")[0], "--name", name, "--cluster", str(self.site.directory)]
-            self.processes[name] = subprocess.Popen(command)
-
-    def kill_nodes(self, names: list[str]) -> None:
-        for name in names:
-            self.processes[name].kill()
-        for name in names:
-            self.processes.pop(name).wait()
-
-    def force_recovery(self) -> None:
-        wait_until(lambda: self.site.run("cluster", "recover", expected_exit_code=None).returncode == 0)
-        wait_until(lambda: count_ready_nodes(self.site) == len(self.processes))
-
-
-@pytest.fixture
-def nodes(site: LocalCluster) -> Iterator[NodeProcesses]:
-    processes = NodeProcesses(site)
-    yield processes
-    processes.kill_nodes(list(processes.processes))
+def force_recovery(site: LocalCluster) -> None:
+    wait_until(lambda: site.run("cluster", "recover", expected_exit_code=None).returncode == 0)
+    wait_until(lambda: count_ready_nodes(site) == len(site.processes))
 
 
 def count_ready_nodes(site: LocalCluster) -> int:
@@ -87,7 +61,7 @@ def get_version_contents(site: LocalCluster, version: int) -> set[str]:
 
 @pytest.mark.parametrize("returning_name", ["tracker-1", "filter-2"])
 def test_a_disk_from_before_a_restore_is_refused_and_undoes_no_change(
-    site: LocalCluster, nodes: NodeProcesses, tmp_path: Path, returning_name: str
+    site: LocalCluster, tmp_path: Path, returning_name: str
 ) -> None:
     change_rules(site, "add-server", BACKUP_SERVER, "udp/1")
     (site.directory / "rules.toml").write_text(site.run("rules", "show").stdout)
@@ -101,8 +75,8 @@ def test_a_disk_from_before_a_restore_is_refused_and_undoes_no_change(
     old_files = read_files(old_data)
 
     other_names = [name for name in TRACKERS + FILTERS if name != returning_name]
-    nodes.start_nodes(other_names)
-    nodes.force_recovery()
+    site.start_nodes(*other_names)
+    force_recovery(site)
     site.run("rules", "add-server", NEW_SERVER, "udp/1")
     site.run("rules", "push", write_rules(site, 6, [PUSHED_SERVER]))
     refusal = run_until_exit(site, returning_name)
@@ -111,7 +85,7 @@ def test_a_disk_from_before_a_restore_is_refused_and_undoes_no_change(
     assert read_files(old_data) == old_files
 
     shutil.rmtree(old_data)
-    nodes.start_nodes([returning_name])
+    site.start_nodes(returning_name)
     site.wait_until_ready()
     assert get_server_addresses(site) == [BACKUP_SERVER, NEW_SERVER, PUSHED_SERVER]
     assert [NEW_SERVER in content for content in get_version_contents(site, 3)] == [True]
@@ -119,21 +93,19 @@ def test_a_disk_from_before_a_restore_is_refused_and_undoes_no_change(
     assert get_server_addresses(site) == [BACKUP_SERVER, NEW_SERVER]
 
 
-def test_a_voter_that_outlives_a_restore_undoes_no_change_and_answers_no_command(
-    site: LocalCluster, nodes: NodeProcesses
-) -> None:
+def test_a_voter_that_outlives_a_restore_undoes_no_change_and_answers_no_command(site: LocalCluster) -> None:
     for host in range(10, 13):
         change_rules(site, "add-server", f"198.51.100.{host}", "udp/1")  # Versions 2 to 4.
     site.stop()
-    nodes.start_nodes(TRACKERS + FILTERS)
+    site.start_nodes(*TRACKERS, *FILTERS)
     site.wait_until_ready()
-    old_voter = nodes.processes.pop("tracker-1")
+    old_voter = site.processes.pop("tracker-1")
     try:
         pause_process(old_voter.pid)
-        nodes.kill_nodes(list(nodes.processes))
+        site.stop_nodes(*site.processes)
         site.restore()
-        nodes.start_nodes(TRACKERS[1:] + FILTERS)
-        nodes.force_recovery()
+        site.start_nodes(*TRACKERS[1:], *FILTERS)
+        force_recovery(site)
         site.run("rules", "add-server", NEW_SERVER, "udp/1")
         os.kill(old_voter.pid, signal.SIGCONT)
         wait_until(lambda: site.get_nodes()["tracker-2"]["counters"]["peer_refusals"] > 0)
@@ -214,7 +186,7 @@ def test_nodes_consume_the_permit_without_any_command(create_cluster: Callable[.
 
 @pytest.mark.parametrize("unmounted_names", [TRACKERS, TRACKERS + FILTERS], ids=["trackers", "all"])
 def test_a_site_waits_for_its_data_volumes_and_loses_nothing(
-    site: LocalCluster, nodes: NodeProcesses, tmp_path: Path, unmounted_names: list[str]
+    site: LocalCluster, tmp_path: Path, unmounted_names: list[str]
 ) -> None:
     site.stop()
     outdated_volume = shutil.copytree(site.directory / "data/tracker-1", tmp_path / "outdated")
@@ -224,16 +196,16 @@ def test_a_site_waits_for_its_data_volumes_and_loses_nothing(
     site.stop()
     for name in unmounted_names:
         (site.directory / "data" / name).rename(tmp_path / name)
-    nodes.start_nodes(TRACKERS + FILTERS)
+    site.start_nodes(*TRACKERS, *FILTERS)
     wait_for_advice(site, "seawall restore")
     for command in (("cluster", "recover"), ("cluster", "bootstrap")):
         assert "seawall restore" in site.run(*command, expected_exit_code=1).stderr
 
     def return_volume(name: str, volume: Path) -> None:
-        nodes.kill_nodes([name])
+        site.stop_nodes(name)
         shutil.rmtree(site.directory / "data" / name)
         volume.rename(site.directory / "data" / name)
-        nodes.start_nodes([name])
+        site.start_nodes(name)
 
     return_volume("tracker-1", outdated_volume)
     wait_for_advice(site, "seawall cluster recover")
@@ -243,24 +215,20 @@ def test_a_site_waits_for_its_data_volumes_and_loses_nothing(
     assert get_server_addresses(site) == [BACKUP_SERVER]
 
 
-def test_the_only_remaining_volume_starts_the_site_by_command(
-    site: LocalCluster, nodes: NodeProcesses, tmp_path: Path
-) -> None:
+def test_the_only_remaining_volume_starts_the_site_by_command(site: LocalCluster, tmp_path: Path) -> None:
     change_rules(site, "add-server", BACKUP_SERVER, "udp/1")
     import_sessions(site, tmp_path, server_port=50000)
     site.stop()
     for name in TRACKERS[:2] + FILTERS:
         shutil.rmtree(site.directory / "data" / name)
-    nodes.start_nodes(TRACKERS + FILTERS)
+    site.start_nodes(*TRACKERS, *FILTERS)
     wait_for_advice(site, "seawall cluster recover")
-    nodes.force_recovery()
+    force_recovery(site)
     assert {node["session_count"] for node in site.get_nodes().values()} == {50}
     assert get_server_addresses(site) == [BACKUP_SERVER]
 
 
-def test_an_outdated_volume_starts_no_site_and_a_complete_one_does(
-    site: LocalCluster, nodes: NodeProcesses, tmp_path: Path
-) -> None:
+def test_an_outdated_volume_starts_no_site_and_a_complete_one_does(site: LocalCluster, tmp_path: Path) -> None:
     data = site.directory / "data"
     site.stop()
     outdated_volume = shutil.copytree(data / "tracker-1", tmp_path / "outdated")
@@ -270,13 +238,13 @@ def test_an_outdated_volume_starts_no_site_and_a_complete_one_does(
     outdated_volume.rename(data / "tracker-1")
     for name in TRACKERS[1:]:
         shutil.rmtree(data / name)
-    nodes.start_nodes(TRACKERS + FILTERS)
+    site.start_nodes(*TRACKERS, *FILTERS)
     wait_for_advice(site, "seawall cluster recover")
 
-    nodes.kill_nodes(["tracker-1"])
+    site.stop_nodes("tracker-1")
     shutil.rmtree(data / "tracker-1")
     complete_volume.rename(data / "tracker-1")
-    nodes.start_nodes(["tracker-1"])
+    site.start_nodes("tracker-1")
     site.wait_until_ready()
     assert {node["session_count"] for node in site.get_nodes().values()} == {50}
 
@@ -300,19 +268,19 @@ def test_old_disks_recover_from_a_voter_that_was_added_later(
     assert get_server_addresses(site) == [NEW_SERVER]
 
 
-def recover_from_earlier_disks(nodes: NodeProcesses, earlier_data: Path, absent_name: str) -> None:
+def recover_from_earlier_disks(site: LocalCluster, earlier_data: Path, absent_name: str) -> None:
     """Gives up the changes since `earlier_data` was copied, which only the stopped node `absent_name` keeps."""
-    nodes.site.stop()
+    site.stop()
     names = [name for name in TRACKERS + FILTERS if name != absent_name]
     for name in names:
-        shutil.rmtree(nodes.site.directory / "data" / name)
-        (earlier_data / name).rename(nodes.site.directory / "data" / name)
-    nodes.start_nodes(names)
-    nodes.force_recovery()
+        shutil.rmtree(site.directory / "data" / name)
+        (earlier_data / name).rename(site.directory / "data" / name)
+    site.start_nodes(*names)
+    force_recovery(site)
 
 
 def test_every_node_serves_a_version_that_two_primaries_made_at_different_times(
-    site: LocalCluster, nodes: NodeProcesses, tmp_path: Path
+    site: LocalCluster, tmp_path: Path
 ) -> None:
     """A failover during a push leaves such copies only in a race, so the test repeats the push after a recovery."""
     site.stop()
@@ -320,10 +288,10 @@ def test_every_node_serves_a_version_that_two_primaries_made_at_different_times(
     path = write_rules(site, 2, [PUSHED_SERVER])
     change_rules(site.start(), "push", path, "--confirm")
     push_time = int(time.time())
-    recover_from_earlier_disks(nodes, earlier_data, TRACKERS[0])
+    recover_from_earlier_disks(site, earlier_data, TRACKERS[0])
     wait_until(lambda: int(time.time()) > push_time + 1)  # Records have whole seconds.
     site.run("rules", "push", path, "--confirm")
-    nodes.start_nodes(TRACKERS[:1])
+    site.start_nodes(*TRACKERS[:1])
     site.wait_until_ready()
     change_rules(site, "push", write_rules(site, 3, [PUSHED_SERVER, NEW_SERVER]), "--confirm")
 
@@ -335,7 +303,7 @@ def test_every_node_serves_a_version_that_two_primaries_made_at_different_times(
 
 @pytest.mark.parametrize(("abandoned_count", "later_count"), [(1, 1), (3, 1), (1, 3)])
 def test_no_node_serves_an_abandoned_set_under_a_number_that_is_used_again(
-    site: LocalCluster, nodes: NodeProcesses, tmp_path: Path, abandoned_count: int, later_count: int
+    site: LocalCluster, tmp_path: Path, abandoned_count: int, later_count: int
 ) -> None:
     """Only filter-2 keeps the last changes, and a forced recovery gives them up."""
     site.stop()
@@ -343,12 +311,12 @@ def test_no_node_serves_an_abandoned_set_under_a_number_that_is_used_again(
     site.start()
     for host in range(10, 10 + abandoned_count):
         change_rules(site, "add-server", f"198.51.100.{host}", "udp/1")
-    recover_from_earlier_disks(nodes, tmp_path / "earlier", FILTERS[1])
+    recover_from_earlier_disks(site, tmp_path / "earlier", FILTERS[1])
     servers = [f"198.51.100.{host}" for host in range(20, 20 + later_count)]
     for server in servers:
         site.run("rules", "add-server", server, "udp/1")
 
-    nodes.start_nodes(FILTERS[1:])
+    site.start_nodes(*FILTERS[1:])
     site.wait_until_ready()
     _, body = site.send_admin_request(FILTERS[1], "GET", "/v1/rules/servers")
     assert [server["address"] for server in json.loads(body)["servers"]] == servers

@@ -6,12 +6,11 @@ import json
 import os
 import signal
 import socket
-import subprocess
 import tomllib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from local_cluster import SEAWALL, LocalCluster, wait_until
+from local_cluster import LocalCluster, wait_until
 from probe_network import SERVER
 from test_rule_changes import get_rule_names, import_sessions
 from test_rules import write_rules
@@ -97,18 +96,11 @@ def test_a_rollback_activates_no_abandoned_push(cluster: LocalCluster, tmp_path:
         wait_until(lambda: cluster.get_nodes()["filter-1"].get("rule_version") == 2)
         wait_until(lambda: list(cluster.directory.glob("data/filter-1/rules-history-*02")))
         cluster.stop()
-    processes = [
-        subprocess.Popen([SEAWALL, name.split("-")[0], "--name", name, "--cluster", cluster.directory])
-        for name in other_nodes
-    ]
-    try:
-        wait_until(lambda: cluster.run("cluster", "recover", expected_exit_code=None).returncode == 0)
-        push_arguments = ("rules", "push", write_rules(tmp_path, 10), "--confirm")
-        wait_until(lambda: cluster.run(*push_arguments, expected_exit_code=None).returncode == 0)
-    finally:
-        for process in processes:
-            process.kill()
-            process.wait()
+    cluster.start_nodes(*other_nodes)
+    wait_until(lambda: cluster.run("cluster", "recover", expected_exit_code=None).returncode == 0)
+    push_arguments = ("rules", "push", write_rules(tmp_path, 10), "--confirm")
+    wait_until(lambda: cluster.run(*push_arguments, expected_exit_code=None).returncode == 0)
+    cluster.stop_nodes(*other_nodes)
     cluster.start()
     dry_run_reply = cluster.send_admin_request("tracker-1", "POST", "/v1/rules/rollback?dry_run=1")[1]
     assert json.loads(dry_run_reply)["restored_version"] != 2

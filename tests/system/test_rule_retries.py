@@ -1,12 +1,11 @@
 """Rule changes that a client repeats until it gets an answer."""
 
 import json
-import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from local_cluster import SEAWALL, LocalCluster, wait_until
+from local_cluster import LocalCluster, wait_until
 from test_lost_change_log import SERVERS, change_rules, write_rules
 from test_rules import get_server_addresses
 
@@ -66,19 +65,11 @@ def test_a_push_repairs_a_site_without_rules_and_one_filter(create_cluster: Call
     cluster.stop()
     for path in [*cluster.directory.glob("data/*/rules*"), cluster.directory / "rules.toml"]:
         path.unlink()
-    processes = [
-        subprocess.Popen([SEAWALL, name.split("-")[0], "--name", name, "--cluster", cluster.directory])
-        for name in ("tracker-1", "tracker-2", "tracker-3", "filter-1")
-    ]
-    try:
-        wait_until(lambda: cluster.run("cluster", "recover", expected_exit_code=None).returncode == 0)
-        rules_path = write_rules(cluster, 10, SERVERS[:1])
-        wait_until(lambda: cluster.run("rules", "push", rules_path, expected_exit_code=None).returncode == 0)
-        assert get_server_addresses(cluster) == SERVERS[:1]
-    finally:
-        for process in processes:
-            process.kill()
-            process.wait()
+    cluster.start_nodes("tracker-1", "tracker-2", "tracker-3", "filter-1")
+    wait_until(lambda: cluster.run("cluster", "recover", expected_exit_code=None).returncode == 0)
+    rules_path = write_rules(cluster, 10, SERVERS[:1])
+    wait_until(lambda: cluster.run("rules", "push", rules_path, expected_exit_code=None).returncode == 0)
+    assert get_server_addresses(cluster) == SERVERS[:1]
 
 
 def test_a_push_replaces_an_initial_file_that_does_not_compile(create_cluster: Callable[..., LocalCluster]) -> None:

@@ -7,8 +7,8 @@ import time
 
 import pytest
 from bfd_responder import BfdResponder
-from filter_router import SERVER, build_udp
 from local_cluster import wait_until
+from packets import SERVER, build_udp
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="GRE needs CAP_NET_RAW")

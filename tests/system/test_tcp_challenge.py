@@ -21,8 +21,9 @@ from contextlib import ExitStack
 from typing import Any
 
 import pytest
-from filter_router import SERVER, Router, build_ipv4, push_rules
 from local_cluster import LocalCluster, wait_until
+from packets import SERVER, build_ipv4
+from probe_network import Network
 
 CLONE_NEWNET = 0x40000000
 TUNSETIFF = 0x400454CA
@@ -70,16 +71,16 @@ def build_spoofed_syn(number: int, server: str) -> bytes:
 
 
 def relay_packets(
-    router: Router, client: Host, server: Host, server_address: str, is_stopping: threading.Event
+    router: Network, client: Host, server: Host, server_address: str, is_stopping: threading.Event
 ) -> None:
     """Sends spoofed SYNs throughout, and ten just before each client packet, so that no client finds a free token."""
     numbers = itertools.count()
     while not is_stopping.is_set():
         readable, _, _ = select.select([router.socket, client.device, server.device], [], [], 0.002)
         if not readable or client.device in readable:
-            router.send(*(build_spoofed_syn(next(numbers), server_address) for _ in range(10)))
+            router.send_to_first_filter(*(build_spoofed_syn(next(numbers), server_address) for _ in range(10)))
         if client.device in readable:
-            router.send(os.read(client.device, 2000))
+            router.send_to_first_filter(os.read(client.device, 2000))
         if server.device in readable:
             os.write(client.device, os.read(server.device, 2000))
         if router.socket in readable:
@@ -100,8 +101,8 @@ def test_linux_clients_connect_during_a_syn_flood(
     with ExitStack() as stack:
         client, server = Host(stack, *client_addresses), Host(stack, server_address)
         cluster = create_cluster("--filters", 1).start()
-        push_rules(cluster, RULES)
-        router = stack.enter_context(Router(cluster))
+        cluster.push_rules(RULES)
+        router = stack.enter_context(Network(cluster))
         listener = stack.enter_context(server.call(lambda: socket.create_server(("", PORT), family=family)))
         listener.settimeout(30)
         is_stopping = threading.Event()
@@ -128,7 +129,7 @@ def test_the_only_filter_keeps_a_challenge_answer_across_its_restart(
     create_cluster: Callable[..., LocalCluster],
 ) -> None:
     cluster = create_cluster("--filters", 1).start()
-    push_rules(cluster, RULES.replace("flows_per_second = 20", "flows_per_second = 1"))
+    cluster.push_rules(RULES.replace("flows_per_second = 20", "flows_per_second = 1"))
     client = "192.0.2.1"
     numbers = itertools.count()
 
@@ -136,17 +137,19 @@ def test_the_only_filter_keeps_a_challenge_answer_across_its_restart(
         segment = struct.pack("!2H2I2B3H", 40000, PORT, sequence, 0, 0x50, flags, 65535, 0, 0)
         return build_ipv4(client, SERVER, socket.IPPROTO_TCP, segment)
 
-    def send_syn_in_a_flood(router: Router) -> bytes:
+    def send_syn_in_a_flood(router: Network) -> bytes:
         """Returns the filter's output for the client's SYN: that SYN or a challenge."""
-        router.send(*(build_spoofed_syn(next(numbers), SERVER) for _ in range(20)), build_segment(7, 0x02))
+        router.send_to_first_filter(
+            *(build_spoofed_syn(next(numbers), SERVER) for _ in range(20)), build_segment(7, 0x02)
+        )
         while socket.inet_aton(client) not in (packet := router.socket.recv(2000)[22:])[12:20]:
             pass
         return packet
 
-    with Router(cluster) as router:
+    with Network(cluster) as router:
         challenge = send_syn_in_a_flood(router)
         assert challenge[16:20] == socket.inet_aton(client)
-        router.send(build_segment(int.from_bytes(challenge[28:32]), 0x04))
+        router.send_to_first_filter(build_segment(int.from_bytes(challenge[28:32]), 0x04))
         wait_until(lambda: cluster.get_nodes()["filter-1"]["counters"]["dropped"]["challenge_answer"] == 1)
         pid = cluster.get_nodes()["filter-1"]["pid"]
         os.kill(pid, signal.SIGINT)

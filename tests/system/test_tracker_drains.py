@@ -3,8 +3,8 @@
 import time
 from pathlib import Path
 
-from filter_router import build_udp
 from local_cluster import LocalCluster, wait_until
+from packets import build_udp
 from probe_network import CLIENT, SERVER, SERVER_PORT, Network
 from test_rules import write_rules
 

@@ -61,18 +61,11 @@ def require_equal_tables(cluster: LocalCluster, session_count: int) -> None:
 @contextlib.contextmanager
 def run_nodes(cluster: LocalCluster, memory_paths: dict[str, str]) -> Iterator[None]:
     """Runs each node of `memory_paths` without `seawall up`, with that value of SEAWALL_MEMORY_FILE."""
-    with contextlib.ExitStack() as cleanup:
-        processes = []
-        for name, path in memory_paths.items():
-            command = [SEAWALL, name.split("-")[0], "--name", name, "--cluster", cluster.directory]
-            processes.append(subprocess.Popen(command, env={**os.environ, "SEAWALL_MEMORY_FILE": path}))
-            cleanup.enter_context(processes[-1])
-            cleanup.callback(processes[-1].kill)
-        cluster.wait_until_ready()
-        yield
-        for process in processes:
-            process.send_signal(signal.SIGINT)
-        assert {process.wait(30) for process in processes} == {0}
+    for name, path in memory_paths.items():
+        cluster.start_nodes(name, env={**os.environ, "SEAWALL_MEMORY_FILE": path})
+    cluster.wait_until_ready()
+    yield
+    assert set(cluster.stop_nodes(*memory_paths, signal_number=signal.SIGINT)) == {0}
 
 
 def test_a_memory_file_that_a_run_did_not_use_hides_no_image(

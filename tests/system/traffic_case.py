@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 from game_traffic import GenericProtocol, SourceProtocol, TeeworldsProtocol, UdpClient, UdpServer
 from local_cluster import LocalCluster
-from site_network import Network, build_udp, format_address, get_address_range
+from site_network import SiteNetwork, build_udp, format_address, get_address_range
 
 MIN_SUCCESS_PERCENT = 99
 
@@ -72,7 +72,7 @@ class Case:
         cluster = self.create_cluster("--protect", self.protected_prefix, "--filters", self.filter_count)
         with open(cluster.directory / "rules.toml", "a") as rules_file:
             rules_file.write(f"\n{rules}\n")
-        with Network(cluster.start(), self.protected_prefix, (self.round_trip_min, self.round_trip_max)) as network:
+        with SiteNetwork(cluster.start(), self.protected_prefix, (self.round_trip_min, self.round_trip_max)) as network:
             yield network
 
     def format_game_server_rule(self):
