@@ -11,7 +11,7 @@ TEST(SoftStateMessages, SurviveTheEncodingAndRefuseTruncation) {
                             FragmentReport{{{{{ipv6_key.remote, ipv6_key.server, 7}, {8, 9, true}}, true}}},
                             LimitUsageReport{{{{ipv6_key.server, 9}, LimitUnit::kBytes, 1234, 56}}},
                             FlowUsageReport{7, {{1, 2, {3, 4, 5, 6}}}}, ReplacementQuery{2}, ReplacementOffer{},
-                            ProbeReplyList{{{make_key(1), {1, 2, 3}}}}}) {
+                            ProbeReplyList{{{make_key(1), {1, 2, 3}, 4}}}}) {
     const Bytes encoded = encode_message(message);
     EXPECT_EQ(decode_message(encoded), message);
     EXPECT_THROW(decode_message(ByteView(encoded).first(encoded.size() - 1)), DecodeError);
