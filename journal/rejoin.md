@@ -115,3 +115,41 @@ inlined; the noise hid its gain. Even a free merge would leave 2 s, before the l
 | Build the index after `ready` | Rejected: later fragments of established sessions pass by the index, so that would drop players' packets |
 | Load in slot order without probing | Not built: a snapshot already arrives in that order, and the search is about a quarter of the merge's samples |
 | Copy the table's and the index's memory | Rejected on paper: 1.3 GB instead of 0.52 through TLS is 1.1 s, and only a filter has a filter's index, so a packet-forwarding node would be the donor |
+
+## Warm: the derived state of a clean stop
+The scan was nine tenths of a warm start on one core. A stopping node now appends what the scan derives to its retained memory: the digest's
+rings, the partitions' checksums, the counts per server and the free IPv6 records, with a checksum of the raw slots. If that does not
+match, or after a crash, the scan runs as before. Damage from before the stop is left to the background scan, which continues at its
+position, as if the node had not stopped. A node that has found damage stores nothing.
+
+25 million sessions, a fifth IPv6, with a timeout of 10 h and no traffic, on a loaded machine. Seconds from the start to `ready`, every run:
+
+| Change | Warm, one core | Warm, four cores | Cold, one core | Cold, four cores |
+|---|---|---|---|---|
+| Before | 1.79, 1.67, 1.66, 1.69 | | 5.04, 4.94, 5.12 | 2.45 |
+| Derived state | 0.39, 0.38, 0.38 | 0.39 | | |
+| Prefetch the digest's ring, and no compare-and-swap in the index with one writer | | | 4.42, 4.31, 4.32 | 2.53 |
+
+By themselves, in one profile each, the prefetch saved 0.6 s of merging, and only because so long a timeout has a ring of 3 MB. The plain
+stores saved 0.3 s of the index. Half of a warm start is now the checksum, which memory bounds: CRC32C was 7% faster than XXH3. It also adds
+0.2 s to the stop, and the search for flagged slots as much again.
+
+| Not built | Why |
+|---|---|
+| Start the successor first | It could only overlap the 0.15 s of rules and caches, at twice the memory, and both would share the one core |
+| Add the index's cells for remotes alone after `ready` | It moves 0.45 s of 4.3, and needs a further pass over the table beside the worker |
+| Several writers | Nothing on one core. With four, the merge's 1.7 s remain of 2.5. |
+
+## Memory in `novagrid`
+The target of 1.5 GiB is missed. In MiB, with `max_sessions` of 32 million:
+
+| Part | Filter | Tracker | Possible saving, and its price |
+|---|---|---|---|
+| Slots and overflow counts | 827 | 827 | 116 at a load of 70%; more misses need a second cache line |
+| IPv6 records | 160 | 160 | |
+| Address index | 488 | 366 | 122 and 98 with fewer spare cells; players who left are forgotten sooner |
+| Caches, budgets, rule sets, logs and heaps | 428 | 591 | About 60, by smaller logs |
+| Peak | 1,903 | 1,944 | |
+
+Together these leave a tracker at 1,670 MiB, and a new layout would make every node of an upgrade start cold. Only index cells of 4 bytes reach
+the target. Their fingerprint of under 20 bits would let a blind packet pass the companion proof once in 30,000 tries, so the layout stays.
