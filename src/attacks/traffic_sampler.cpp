@@ -107,7 +107,15 @@ void TrafficSampler::store_sample(ByteView datagram, filter::Verdict verdict, ui
 SampleWindow TrafficSampler::read_window(Instant now) const {
   SampleWindow window{.duration = kWindow};
   std::vector<PacketSample>& samples = window.samples;
-  const uint64_t written_count = ring_.read_values(0, samples);
+  // Unless bursts have added samples, the newest ones cover the window.
+  constexpr uint64_t kUsualSampleCountMax = 12'288;
+  samples.reserve(kUsualSampleCountMax);
+  uint64_t written_count = ring_.read_values(UINT64_MAX, samples);
+  written_count = ring_.read_values(written_count - std::min(written_count, kUsualSampleCountMax), samples);
+  if (written_count > samples.size() && (samples.empty() || samples.front().time > now - kWindow)) {
+    samples.clear();
+    written_count = ring_.read_values(0, samples);
+  }
   if (!samples.empty() && written_count > samples.size()) {
     window.duration = std::clamp<Duration>(now - samples.front().time, SampleSpacing::kInterval, kWindow);
   }

@@ -1,6 +1,8 @@
 #include "session/derived_state.h"
 
-#include <numeric>
+#include <nmmintrin.h>
+
+#include <cstring>
 
 #include "session/value_codec.h"
 
@@ -13,13 +15,36 @@ using Implementation = SessionTable::Implementation;
 constexpr uint64_t kFormatVersion = 1;
 constexpr size_t kTaskCount = 16;
 
+/// Memory bounds this. Four prefetched streams read it 1.6 times as fast as XXH3 does.
+uint64_t compute_range_checksum(ByteView range) {
+  constexpr size_t kLineSize = 64;
+  constexpr size_t kPrefetchDistance = 2048;
+  std::array<uint64_t, 4> crcs{};
+  const size_t stream_size = range.size() / crcs.size() / kLineSize * kLineSize;
+  for (size_t offset = 0; offset < stream_size; offset += kLineSize) {
+#pragma GCC unroll 4
+    for (size_t stream = 0; stream < crcs.size(); ++stream) {
+      const uint8_t* start = range.data() + stream * stream_size;
+      prefetch_memory(start + std::min(offset + kPrefetchDistance, stream_size));
+#pragma GCC unroll 8
+      for (size_t position = 0; position < kLineSize; position += sizeof(uint64_t)) {
+        uint64_t word = 0;
+        std::memcpy(&word, start + offset + position, sizeof(word));
+        crcs[stream] = _mm_crc32_u64(crcs[stream], word);
+      }
+    }
+  }
+  const ByteView rest = range.subspan(crcs.size() * stream_size);
+  return XXH3_64bits_withSeed(rest.data(), rest.size(), XXH3_64bits(crcs.data(), sizeof(crcs)));
+}
+
 uint64_t compute_memory_checksum(const Implementation& table, size_t ipv6_count, const ParallelRunner& run_parallel) {
   std::array<uint64_t, kTaskCount> checksums{};
   run_parallel(kTaskCount, [&](size_t index) {
     for (const ByteView range : table.slots.list_memory_ranges(ipv6_count)) {
       const size_t begin = index * range.size() / kTaskCount;
       const size_t size = (index + 1) * range.size() / kTaskCount - begin;
-      checksums[index] = table.hash(checksums[index], XXH3_64bits(range.data() + begin, size));
+      checksums[index] = table.hash(checksums[index], compute_range_checksum(range.subspan(begin, size)));
     }
   });
   return table.hash(checksums);

@@ -17,10 +17,17 @@ void drop_flood_flows(std::vector<Hint>& flows, size_t count) {
                             (64 - kIndexBitCount)];
   };
   for (const Hint& flow : flows) ++get_count(flow);
-  std::ranges::nth_element(flows, flows.begin() + static_cast<ptrdiff_t>(count), {}, [&](const Hint& flow) {
-    return std::pair(get_count(flow) / kFlowsPerLoadLevel, flow.rank);
-  });
-  flows.resize(count);
+  // The load level, the rank and the index, in one word each.
+  std::vector<uint64_t> order(flows.size());
+  for (size_t index = 0; index < flows.size(); ++index) {
+    order[index] =
+        uint64_t{get_count(flows[index]) / kFlowsPerLoadLevel} << 40 | uint64_t{flows[index].rank} << 32 | index;
+  }
+  const auto end = order.begin() + static_cast<ptrdiff_t>(count);
+  std::ranges::nth_element(order, end);
+  std::vector<Hint> kept(count);
+  std::transform(order.begin(), end, kept.begin(), [&](uint64_t word) { return flows[static_cast<uint32_t>(word)]; });
+  flows = std::move(kept);
 }
 
 }  // namespace

@@ -63,7 +63,10 @@ Duration FilterSoftState::send_pending(const Context& context) {
 
 void FilterSoftState::send_new_flows(const Context& context) {
   std::vector<Hint> flows;
-  for (FilterSoftStateQueues& queues : queues_) queues.new_flows.pop(std::back_inserter(flows));
+  for (FilterSoftStateQueues& queues : queues_) {
+    flows.reserve(flows.size() + queues.new_flows.read_available());
+    queues.new_flows.pop(std::back_inserter(flows));
+  }
   std::vector<Hint> answers;
   std::ranges::copy_if(flows, std::back_inserter(answers), is_challenge_answer);
   if (std::erase_if(flows, is_challenge_answer) != 0) {
