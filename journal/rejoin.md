@@ -131,8 +131,8 @@ position, as if the node had not stopped. A node that has found damage stores no
 | Prefetch the digest's ring, and no compare-and-swap in the index with one writer | | | 4.42, 4.31, 4.32 | 2.53 |
 
 By themselves, in one profile each, the prefetch saved 0.6 s of merging, and only because so long a timeout has a ring of 3 MB. The plain
-stores saved 0.3 s of the index. Half of a warm start is now the checksum, which memory bounds: CRC32C was 7% faster than XXH3. It also adds
-0.2 s to the stop, and the search for flagged slots as much again.
+stores saved 0.3 s of the index. Half of a warm start was then the checksum, which memory bounds. Four prefetched streams of CRC32C take 0.10 s per GiB, where XXH3 took 0.16.
+The checksum and the search for flagged slots add about 0.3 s to the stop.
 
 | Not built | Why |
 |---|---|
