@@ -26,6 +26,12 @@ void Subscriber::handle_batch(NodeId source, const Batch& batch, ByteView messag
                                     !store_.has_applied(batch.version);
   if ((precedes_snapshot || is_from_awaited_node) && batch.previous != store_.get_applied()) keep_sessions(batch);
   if (view_.is_primary()) return;
+  // The primary needs this voter on its own branch. A node that has not applied its view may be on an abandoned one.
+  const std::optional<NodeId> primary = view_.find_primary();
+  if (primary && source != primary && peers_.is_voter(peers_.get_local_id()) &&
+      std::max(batch.version.view, peers_.get_peer(source).summary.applied.view) < view_.get_fence()) {
+    return;
+  }
   // A conflicting tail outranks the batch's own view, but not a later view that has kept the batch.
   if (batch.previous == store_.get_applied() && !store_.has_stored(batch.version) &&
       peers_.get_peer(source).summary.applied.view > store_.get_stored().view) {

@@ -53,6 +53,22 @@ class RecoveryTest : public testing::Test {
   NodeId second_backup = 0;
 };
 
+// The filter is on a branch that the new view may abandon, so each of its batches would cost the backup a snapshot.
+TEST_F(RecoveryTest, BackupTakesBatchesOfAnEarlierViewOnlyFromItsPrimary) {
+  TestNode& backup = cluster.get_node(first_backup);
+  const Version applied = backup.get_status().version;
+  const Version next{applied.view, applied.index + 1};
+  const auto deliver = [&](NodeId source, const Message& message) {
+    backup.replica.on_message(source, Channel::kLive, *encode_message(message), cluster.now);
+  };
+  const View recovery_view{.epoch = applied.view.epoch + 1, .id = 2};
+  deliver(primary, Poll{.summary = {.incarnation = 2, .fence = recovery_view, .leadership = Leadership::kPrimary}});
+  deliver(3, Batch{.previous = applied, .version = next});
+  EXPECT_EQ(backup.get_status().version, applied);
+  deliver(primary, Batch{.previous = applied, .version = next});
+  EXPECT_EQ(backup.get_status().version, next);
+}
+
 TEST_F(RecoveryTest, EitherVoterMayRestartAfterTheThirdIsLost) {
   cluster.kill_node(second_backup);
   cluster.run_for(4s);
