@@ -51,6 +51,8 @@ void ForwardingChecker::on_event(const Node& node, const replication::Event& eve
     };
     if (world_.fault_history.last_start_time > start || std::ranges::any_of(world_.nodes, seems_usable)) return;
     if (!node.is_alive() || node.get_status().is_draining) return;
+    // It cannot know yet that a router has begun to use it.
+    if (usage_.get_down_time(node) + 2ms >= world_.get_time()) return;
     world_.report_finding(Finding::kNeedlessWithdrawal, "the last filter, {}, withdraws", node.get_id());
   });
 }
