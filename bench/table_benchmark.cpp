@@ -37,6 +37,7 @@ struct Replica {
                .address_index = &index}) {
     table.prefault_memory();
     index.prefault_memory();
+    index.end_concurrent_updates();
   }
 
   void merge_batch(uint64_t first_index, uint32_t active_until) {

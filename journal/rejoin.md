@@ -138,6 +138,7 @@ The checksum and the search for flagged slots add about 0.3 s to the stop.
 |---|---|
 | Start the successor first | It could only overlap the 0.15 s of rules and caches, at twice the memory, and both would share the one core |
 | Add the index's cells for remotes alone after `ready` | It moves 0.45 s of 4.3, and needs a further pass over the table beside the worker |
+| Prefetch the index 24 updates ahead, instead of in groups | Within the noise: 1.66, 2.42 and 2.76 s of merging against 1.77, 1.94 and 2.95 |
 | Several writers | Nothing on one core. With four, the merge's 1.7 s remain of 2.5. |
 
 ## Memory in `novagrid`
