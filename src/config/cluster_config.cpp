@@ -99,7 +99,7 @@ void validate_sites(const ClusterConfig& config) {
   }
   for (const NodeConfig& node : config.nodes) {
     const auto sends_to_node = [&](const RouterConfig& router) { return router.sends_to(node); };
-    if (node.role == Role::kFilter && std::ranges::none_of(config.routers, sends_to_node)) {
+    if (node.role == Role::kFilter && !config.routers.empty() && std::ranges::none_of(config.routers, sends_to_node)) {
       throw Error("{} is at site {}, which has no router for filters; correct its site, or add a [[router]]", node.name,
                   node.site);
     }
@@ -194,8 +194,16 @@ NodeConfig make_loopback_node(NodeId id, std::string name, Role role, uint16_t b
 }
 
 void assign_voters(ClusterConfig& config) {
-  size_t tracker_count = 0;
-  for (NodeConfig& node : config.nodes) node.is_voter = node.role == Role::kTracker && tracker_count++ < kVoterCountMax;
+  for (NodeConfig& node : config.nodes) node.is_voter = false;
+  std::set<std::string> sites;
+  size_t voter_count = 0;
+  for (const bool needs_new_site : {true, false}) {
+    for (NodeConfig& node : config.nodes) {
+      if (node.role != Role::kTracker || node.is_voter || voter_count == kVoterCountMax) continue;
+      node.is_voter = sites.insert(node.site).second || !needs_new_site;
+      voter_count += node.is_voter ? 1 : 0;
+    }
+  }
 }
 
 ClusterConfig make_loopback_cluster(unsigned tracker_count, unsigned filter_count, uint16_t base_port) {

@@ -39,7 +39,8 @@ NodeStatus parse_node_status(const json& status) {
   NodeStatus node{.name = status.at("name"),
                   .role = parse_enum(status.at("role").get<std::string>(), kRoleNames),
                   .state = parse_enum(status.at("state").get<std::string>(), kStateNames),
-                  .description = describe_state(status)};
+                  .description = describe_state(status),
+                  .site = status.value("site", "")};
   if (!node.is_reachable()) return node;
   const auto read_field = [&](const char* key, auto& field) { field = status.value(key, field); };
   read_field("pid", node.pid);

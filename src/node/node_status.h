@@ -17,7 +17,7 @@ enum class ServiceState : uint8_t { kUnreachable, kDown, kDegraded, kReady };
 
 std::string_view to_string(ServiceState state);
 
-/// The fields of GET /v1/status that stops and upgrades use. An unreachable node has only its name and role.
+/// The fields of GET /v1/status that stops and upgrades use. An unreachable node has only its name, role and site.
 struct NodeStatus {
   std::string name;
   Role role = Role::kFilter;
@@ -45,6 +45,7 @@ struct NodeStatus {
   uint64_t rule_version = 0;
   /// The nodes that have neither left nor been lost, according to this node's log.
   std::vector<std::string> member_names;
+  std::string site;
 
   [[nodiscard]] bool is_reachable() const { return state != ServiceState::kUnreachable; }
   [[nodiscard]] bool is_ready() const { return state == ServiceState::kReady; }

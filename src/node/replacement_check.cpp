@@ -21,7 +21,7 @@ std::optional<replication::StopRefusal> check_stop_without_primary(const NodeSta
   for (const NodeStatus& other : nodes) {
     if (other.name == self.name || (other.is_stop_pending && stage != StopStage::kAfterWithdrawal)) continue;
     if (other.is_reachable()) {
-      const bool has_routers = other.connected_router_count >= self.connected_router_count &&
+      const bool has_routers = other.site == self.site && other.connected_router_count >= self.connected_router_count &&
                                other.connected_router_count == other.router_count;
       remaining_nodes.push_back({other.get_kind(), other.is_ready() || is_equivalent(other, self),
                                  /*counts_for_quorum=*/true, has_routers ? 1U : 0U});
@@ -33,7 +33,9 @@ std::optional<replication::StopRefusal> check_stop_without_primary(const NodeSta
                                       .kind = self.get_kind(),
                                       .needs_replacement = stage != StopStage::kAfterDrain,
                                       .leaves_quorum = stage != StopStage::kAfterWithdrawal && self.is_verified,
-                                      .routers = self.connected_router_count != 0 ? 1U : 0U};
+                                      .routers = self.connected_router_count != 0 ? 1U : 0U,
+                                      .has_several_sites = std::ranges::any_of(
+                                          nodes, [&](const NodeStatus& other) { return other.site != self.site; })};
   return replication::check_stop(node, remaining_nodes, count_roster_nodes(config));
 }
 

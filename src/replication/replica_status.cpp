@@ -17,7 +17,9 @@ PeerStatus describe_node(const Core& core, const RosterEntry& node, const Summar
           .health = is_reachable ? summary.health : Health::kDown,
           .version = summary.applied,
           .stored_rule_version = summary.disk_rules.version,
-          .running_rule_version = summary.running_rule_version};
+          .running_rule_version = summary.running_rule_version,
+          .site = core.peers.get_sites().get_site_name(node.id),
+          .site_round_trip = core.peers.get_sites().find_round_trip(node.id)};
 }
 
 }  // namespace

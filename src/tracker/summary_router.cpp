@@ -5,6 +5,21 @@
 #include "base/branchless.h"
 
 namespace seawall::tracker {
+namespace {
+
+/// Returns the site of the tracker that receives at `endpoint`. It is empty unless every node has one.
+std::string find_site(const ClusterConfig& cluster, const Endpoint& endpoint) {
+  std::string site;
+  for (const NodeConfig& node : cluster.nodes) {
+    if (node.site.empty()) return "";
+    for (size_t worker_index = 0; node.role == Role::kTracker && worker_index < node.worker_count; ++worker_index) {
+      if (get_summary_endpoint(node, worker_index) == endpoint) site = node.site;
+    }
+  }
+  return site;
+}
+
+}  // namespace
 
 SummaryRouter::SummaryRouter(const HashKey& hash_key, const Endpoint& local_endpoint, size_t log_bytes)
     : hash_(hash_key), outboxes_{{local_endpoint}}, log_(log_bytes) {}
@@ -13,8 +28,10 @@ void SummaryRouter::set_trackers(const ClusterConfig& cluster, const std::bitset
                                  Instant now) {
   OwnerTable owners{};
   std::vector<uint64_t> best_scores(kOwnerSlotCount);
+  // Both directions of a flow are mirrored at its server's site, so its owner is there.
+  const std::string site = find_site(cluster, outboxes_.front().destination);
   for (const NodeConfig& node : cluster.nodes) {
-    if (node.role != Role::kTracker || !usable_trackers[node.id]) continue;
+    if (node.role != Role::kTracker || !usable_trackers[node.id] || (!site.empty() && node.site != site)) continue;
     for (size_t worker_index = 0; worker_index < node.worker_count; ++worker_index) {
       const uint16_t outbox_index = find_or_add_outbox(get_summary_endpoint(node, worker_index));
       for (size_t slot = 0; slot < kOwnerSlotCount; ++slot) {

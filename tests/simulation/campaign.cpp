@@ -9,6 +9,7 @@
 
 #include "tests/simulation/scenario_generator.h"
 #include "tests/simulation/simulation.h"
+#include "tests/simulation/site_scenario.h"
 
 namespace seawall::simulation {
 namespace {
@@ -32,6 +33,7 @@ void add_run(CampaignResult& campaign, uint64_t seed, const RunResult& run) {
 }  // namespace
 
 Scenario make_campaign_scenario(const CampaignOptions& options, uint64_t seed) {
+  if (options.has_sites) return generate_site_scenario(seed);
   const Scenario scenario = generate_scenario(seed, options.pattern);
   return options.is_extended ? extend_scenario(scenario, /*may_replace_faults=*/options.pattern.empty()) : scenario;
 }

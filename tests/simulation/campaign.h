@@ -21,6 +21,8 @@ struct CampaignOptions {
   bool stops_at_violation = false;
   /// See extend_scenario.
   bool is_extended = false;
+  /// See generate_site_scenario.
+  bool has_sites = false;
 };
 
 struct CampaignResult {

@@ -38,7 +38,6 @@ enum class Finding : uint8_t {
   kExceptionForcedRecovery,
   kExceptionStoppedClock,
   kExceptionDamagedMemory,
-  kKnownIssueHiddenRouter,
 };
 
 inline constexpr std::array kFindingNames = {
@@ -70,7 +69,6 @@ inline constexpr std::array kFindingNames = {
     "exception-forced-recovery",
     "exception-stopped-clock",
     "exception-damaged-memory",
-    "known-issue-hidden-router",
 };
 
 inline std::string_view to_string(Finding finding) { return kFindingNames.at(static_cast<size_t>(finding)); }

@@ -147,23 +147,11 @@ void ForwardingChecker::check_inserts() {
     };
     return std::ranges::count_if(world_.nodes, is_linked_voter) < 2;
   };
-  // Beside a router that the voters see, one with sessions only to cut-off nodes looks like a router that is off.
-  RouterMask visible_routers;
-  for (size_t router = 0; world_.scenario.router_count > 1 && router < world_.scenario.router_count; ++router) {
-    visible_routers[router] = std::ranges::any_of(world_.nodes, [&](const Node& node) {
-      return router_.get_known_health(router, node.get_id()) != Health::kDown && !is_cut_off(node);
-    });
-  }
-  NodeMask visibly_used_filters = visible_routers.any() ? NodeMask() : ~NodeMask();
-  for_each_index(visible_routers,
-                 [&](size_t router) { visibly_used_filters |= router_.get_nodes_in_use(router, true); });
   const NodeMask cut_off_filters = world_.select_nodes([&](const Node& filter) {
     return usage_.get_state(filter) == FilterUsage::State::kDegraded && is_cut_off(filter);
   });
   const Duration fault_time = world_.fault_history.last_start_time;  // Messages may have passed between faults.
   ready_time_ = std::max(cut_off_filters.none() ? now : ready_time_, fault_time);
-  visible_ready_time_ =
-      std::max((cut_off_filters & visibly_used_filters).none() ? now : visible_ready_time_, fault_time);
   if (now % 20ms != 0ms) return;
   for (const Node& node : world_.nodes) {
     std::optional<uint64_t>& count = insert_counts_.at(node.get_id());
@@ -171,10 +159,7 @@ void ForwardingChecker::check_inserts() {
     if (now < ready_time_ + kInsertPauseDelayMax || !node.is_voter() || !node.is_alive()) continue;
     count = node.get_status().counters.inserts_sequenced;
     if (!previous || count <= previous) continue;
-    // The previous count was read 20 ms ago.
-    const bool is_visible = now >= visible_ready_time_ + kInsertPauseDelayMax + 20ms;
-    const Finding finding = is_visible ? Finding::kUnreachableInsert : Finding::kKnownIssueHiddenRouter;
-    world_.report_finding(node.has_recent_clock_stop() ? Finding::kExceptionStoppedClock : finding,
+    world_.report_finding(node.has_recent_clock_stop() ? Finding::kExceptionStoppedClock : Finding::kUnreachableInsert,
                           "node {} inserts although a filter in use is cut off since {} ms", node.get_id(),
                           to_milliseconds(ready_time_));
   }

@@ -52,8 +52,6 @@ class ForwardingChecker final : public Observer {
   Duration healthy_since_ = kForever;
   /// The last time at which no filter in use was cut off from the voters.
   Duration ready_time_{};
-  /// The same for the filters in use at the routers that the voters can see.
-  Duration visible_ready_time_{};
   std::array<std::optional<uint64_t>, kNodeCapacity> insert_counts_{};
   std::array<Isolation, kNodeCapacity> isolations_{};
   std::map<Finding, uint64_t> lost_packet_counts_;

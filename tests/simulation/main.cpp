@@ -46,6 +46,7 @@ int run_command_line(int argument_count, char** arguments) {
   app.add_option("--threads", campaign.thread_count, "The number of threads")->check(CLI::PositiveNumber);
   app.add_flag("--stop-at-violation", campaign.stops_at_violation, "Start no more seeds after a violation");
   app.add_flag("!--basic", campaign.is_extended, "One router, no planned restore and no postponed fault");
+  app.add_flag("--sites", campaign.has_sites, "Three sites with delayed links, of which whole ones fail");
   auto* seeds = app.add_option("--replay", replay.seeds, "Print the scenario and the findings of these seeds");
   app.add_flag("--minimize", replay.minimizes, "First remove the faults that the finding does not need")->needs(seeds);
   app.add_flag("--trace", replay.traces, "Print every event")->needs(seeds);

@@ -19,7 +19,8 @@ void Network::send_message(NodeId source, NodeId target, replication::Channel ch
   if (!fault_delay) return;
 
   Connection& connection = link.connections[static_cast<size_t>(channel)];
-  const Duration delay = *fault_delay + random_.draw_between(1ms, scenario_.link_delay_max);
+  const Duration delay =
+      *fault_delay + scenario_.get_site_delay(source, target) + random_.draw_between(1ms, scenario_.link_delay_max);
   const Duration spacing = channel == replication::Channel::kBulk ? scenario_.bulk_message_duration : 0ms;
   connection.last_arrival_time = std::max(now + delay, connection.last_arrival_time + spacing);
   connection.in_flight_bytes += bytes->size();

@@ -15,6 +15,17 @@ NodeMask Router::get_nodes_in_use(size_t router, bool selects_filters) const {
   return ready.any() ? ready : degraded;
 }
 
+NodeMask Router::get_mirror_trackers(size_t router, size_t session_index) const {
+  const NodeMask trackers = get_nodes_in_use(router, false);
+  if (!world_.scenario.site_delays) return trackers;
+  const NodeMask site = world_.scenario.get_site_nodes(session_index % kSiteCapacity);
+  if ((site & get_nodes_in_use(router, true)).none()) return trackers;
+  if ((site & trackers).any()) return site & trackers;
+  return site & world_.select_nodes([&](const Node& node) {
+    return !node.is_filter() && get_known_health(router, node.get_id()) == Health::kDegraded;
+  });
+}
+
 std::optional<size_t> Router::select_node(NodeMask candidates, size_t session_index) {
   std::optional<size_t> selected;
   uint64_t highest_weight = 0;
@@ -47,7 +58,7 @@ void Router::advance_path(Node& node, size_t router, replication::Routing& routi
   const Health health = is_cut ? Health::kDown : path.signalled_health;
   if (!node.is_alive() || path.known_health != Health::kReady) path.is_stale = path.known_health == Health::kReady;
   const Health agreed_health = std::min(path.known_health, health);
-  const replication::RouterSet bit = replication::RouterSet{1} << router;
+  const replication::RouterSet bit = replication::RouterSet{1} << (router + world_.scenario.nodes[node.get_id()].site);
   routing.listed_routers |= bit;
   routing.ready_routers |= agreed_health == Health::kReady ? bit : 0;
   routing.usable_routers |= agreed_health != Health::kDown ? bit : 0;

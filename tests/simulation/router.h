@@ -8,6 +8,7 @@
 namespace seawall::simulation {
 
 /// The routers and their mirrors: they follow each node's health after a BFD delay and hash flows over the best nodes.
+/// With sites, router 0 stands for the anycast of all sites' routers, of which each node reports only its own.
 class Router final : public Observer {
  public:
   /// A signalled withdrawal takes effect within this time, even if its first packets are lost.
@@ -17,6 +18,8 @@ class Router final : public Observer {
 
   /// Returns the filters, or the trackers, that get traffic from `router`: the ready ones, or else the degraded ones.
   [[nodiscard]] NodeMask get_nodes_in_use(size_t router, bool selects_filters) const;
+  /// Returns the trackers at the site of the session's server, or those of all sites while that one is not announced.
+  [[nodiscard]] NodeMask get_mirror_trackers(size_t router, size_t session_index) const;
   /// Returns the node of `candidates` that gets session `session_index`.
   [[nodiscard]] static std::optional<size_t> select_node(NodeMask candidates, size_t session_index);
   [[nodiscard]] replication::Health get_known_health(size_t router, size_t id) const {

@@ -35,6 +35,17 @@ NodeMask Scenario::get_nodes() const {
   return mask;
 }
 
+NodeMask Scenario::get_site_nodes(size_t site) const {
+  NodeMask mask;
+  for (size_t id = 0; id < nodes.size(); ++id) mask[id] = nodes[id].site == site;
+  return mask;
+}
+
+Duration Scenario::get_site_delay(size_t first, size_t second) const {
+  if (!site_delays || nodes.at(first).site == nodes.at(second).site) return {};
+  return site_delays->at(kSiteCapacity - nodes[first].site - nodes[second].site);
+}
+
 Duration Scenario::get_fault_window() const {
   Duration window = 2s;
   for (const Fault& fault : faults) {
@@ -64,6 +75,10 @@ std::string format_scenario(const Scenario& scenario) {
     const NodePlan& node = scenario.nodes[id];
     text += fmt::format(" {}={}{}@{}%", id, node.is_spare ? "spare-" : "", kKindNames.at(size_t(node.kind)),
                         node.clock_rate_percent);
+    if (scenario.site_delays) text += fmt::format("/site-{}", node.site);
+  }
+  for (size_t site = 0; scenario.site_delays && site < kSiteCapacity; ++site) {
+    text += fmt::format(" delay-without-{}={}", site, to_milliseconds(scenario.site_delays->at(site)));
   }
   text += fmt::format(
       "\n  timeouts={},{} changes_timeouts={:d} pressure={:d} skips_warm_up={:d} mirror_loss={}% adopts={:d} "

@@ -23,6 +23,7 @@ inline constexpr size_t kProbeCount = 2;
 inline constexpr size_t kUsedClassCount = 2;
 inline constexpr size_t kNodeCapacity = 12;
 inline constexpr size_t kRouterCapacity = 2;
+inline constexpr size_t kSiteCapacity = 3;
 inline constexpr Duration kForever = 1000h;
 
 using NodeMask = std::bitset<kNodeCapacity>;
@@ -95,6 +96,7 @@ struct NodePlan {
   bool is_spare = false;
   /// A process that starts from a disk image is silent for this long, while its peers' messages queue.
   Duration image_read_duration{};
+  size_t site = 0;
 };
 
 struct SessionPlan {
@@ -135,6 +137,8 @@ struct Scenario {
   Duration rule_push_interval = 2s;
 
   Duration link_delay_max = 2ms;
+  /// If set, the nodes are at sites. Element i is the one-way delay between the two sites other than i.
+  std::optional<std::array<Duration, kSiteCapacity>> site_delays;
   Duration bulk_message_duration = 1ms;
   size_t socket_buffer_bytes = 4096;
   int mirror_loss_percent = 0;
@@ -162,6 +166,9 @@ struct Scenario {
   /// Returns the nodes of `kind` in the first roster.
   [[nodiscard]] NodeMask get_nodes(replication::NodeKind kind) const;
   [[nodiscard]] NodeMask get_nodes() const;
+  [[nodiscard]] NodeMask get_site_nodes(size_t site) const;
+  /// Returns the one-way delay between the sites of two nodes.
+  [[nodiscard]] Duration get_site_delay(size_t first, size_t second) const;
   /// Returns the time after which no fault starts.
   [[nodiscard]] Duration get_fault_window() const;
 };

@@ -65,7 +65,7 @@ void Traffic::send_packet(size_t index, bool is_outbound) {
     world_.notify_observers(&Observer::on_packet_routed, world_.nodes[*filter], index);
     world_.nodes[*filter].receive_packet(index);
   }
-  NodeMask trackers = router_.get_nodes_in_use(router, false);
+  NodeMask trackers = router_.get_mirror_trackers(router, index);
   if (const auto tracker = Router::select_node(trackers, index); tracker && !world_.scenario.mirrors_to_all) {
     trackers = make_mask(*tracker);
   }

@@ -27,7 +27,10 @@ replication::Roster World::make_roster() const {
 }
 
 replication::RosterEntry World::make_roster_entry(size_t id) const {
-  return {.id = NodeId(id), .kind = scenario.nodes.at(id).kind, .name = fmt::format("node-{}", id)};
+  return {.id = NodeId(id),
+          .kind = scenario.nodes.at(id).kind,
+          .name = fmt::format("node-{}", id),
+          .descriptor = scenario.site_delays ? fmt::format(R"({{"site":"site-{}"}})", scenario.nodes.at(id).site) : ""};
 }
 
 NodeMask World::select_nodes(const std::function<bool(const Node&)>& is_selected) const {

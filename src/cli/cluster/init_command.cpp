@@ -42,9 +42,10 @@ RouterConfig parse_router(const std::string& argument_with_site) {
   return router;
 }
 
-/// If the site's next hop is one of several routers, each router gets its own packets back.
+/// If the site's next hop is one of several routers, or there are several sites, each router gets its own packets back.
 void declare_next_hops(ClusterConfig& config) {
-  if (config.list_undeclared_routers().empty()) return;
+  const auto is_at_other_site = [&](const RouterConfig& router) { return router.site != config.routers[0].site; };
+  if (config.list_undeclared_routers().empty() && std::ranges::none_of(config.routers, is_at_other_site)) return;
   for (RouterConfig& router : config.routers) {
     if (!router.next_hop) router.next_hop = Endpoint{router.address, config.next_hop.port};
   }

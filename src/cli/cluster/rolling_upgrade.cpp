@@ -43,6 +43,15 @@ bool is_stalled_voter(const NodeStatus& node) {
   return node.is_voter && node.state == ServiceState::kDown && node.has_stalled_worker && !node.is_draining;
 }
 
+/// Returns true if `node` is at one of several sites, and the routers there have no other node of its role.
+bool is_only_node_at_site(const ClusterConfig& cluster, const NodeConfig& node) {
+  const auto is_replacement = [&](const NodeConfig& other) {
+    return other.id != node.id && other.role == node.role && other.site == node.site;
+  };
+  return !node.site.empty() && std::ranges::none_of(cluster.nodes, is_replacement) &&
+         std::ranges::any_of(cluster.routers, [&](const RouterConfig& router) { return router.sends_to(node); });
+}
+
 DrainOverride choose_drain_override(const UpgradePolicy& policy, const UpgradePlan& plan, const NodeStatuses& nodes,
                                     const NodeStatus& node) {
   const auto obstacle = find_stop_obstacle(nodes, node, policy.roster_counts, &NodeStatus::is_ready);
@@ -58,12 +67,13 @@ DrainOverride choose_drain_override(const UpgradePolicy& policy, const UpgradePl
   return is_spare && obstacle == StopObstacle::kNoReplacement ? DrainOverride::kAll : DrainOverride::kNone;
 }
 
-/// A node that has failed, or has lost a router in an earlier attempt, must get as many as the others of its role have.
+/// A node that has failed, or has lost a router in an earlier attempt, must get as many as the others of its role
+/// and site have.
 size_t count_expected_routers(const NodeStatuses& nodes, const UpgradeStep& step) {
   const NodeStatus& node = get_status(nodes, step.name);
   std::optional<size_t> peer_count;
   for (const NodeStatus& other : nodes) {
-    if (other.name != node.name && other.role == node.role && other.is_ready())
+    if (other.name != node.name && other.role == node.role && other.site == node.site && other.is_ready())
       peer_count = std::max(peer_count.value_or(0), other.connected_router_count);
   }
   return std::max(peer_count.value_or(step.router_count), node.connected_router_count);
@@ -170,6 +180,11 @@ void RollingUpgrade::require_spare_nodes() const {
   if (std::ranges::count(cluster_.nodes, true, &NodeConfig::is_voter) == 2) {
     throw Error("new sessions would wait while one of two voters restarts; add a tracker, or accept that with --force");
   }
+  for (const NodeConfig& node : cluster_.nodes) {
+    if (!is_only_node_at_site(cluster_, node)) continue;
+    throw Error("site {} would have no {} while {} restarts; add one there, or accept that with --force", node.site,
+                to_string(node.role), node.name);
+  }
 }
 
 void RollingUpgrade::require_suitable_builds(UpgradePlan plan) const {
@@ -249,7 +264,9 @@ void RollingUpgrade::run_steps(UpgradePlan& plan, const NodeStatuses& initial_no
       require_no_new_crash(plan, nodes, crash_counts);
       require_readable_rules(step, nodes);
     }
-    start_step(plan, step, nodes, choose_drain_override(policy_, plan, nodes, node));
+    const bool lacks_replacement = policy_.is_forced && is_only_node_at_site(cluster_, cluster_.get_node(step.name));
+    start_step(plan, step, nodes,
+               lacks_replacement ? DrainOverride::kAll : choose_drain_override(policy_, plan, nodes, node));
     finish_step(plan, step);
   }
   const NodeStatuses final_nodes = require_healthy_cluster();

@@ -15,11 +15,15 @@ namespace {
 /// Every later build reports at least format 2, and an upgrade plan records that for the build that it replaces.
 constexpr uint32_t kUnsupportedRuleFormat = 1;
 
+bool is_first_release(const std::string& binary) {
+  const char* script = R"sh([ "$(timeout -s KILL 5 "$SEAWALL_BINARY" --version 2>&1)" = "seawall 0.1.0" ])sh";
+  return run_shell(script, {"SEAWALL_BINARY=" + binary}, std::chrono::seconds(10)) == 0;
+}
+
 /// Commits 1fad856 and 6a3d1eb print the same version, but only the latter lists the command `attacks`.
 bool is_unsupported_program(const std::string& binary) {
-  const char* script = R"sh([ "$(timeout -s KILL 5 "$SEAWALL_BINARY" --version 2>&1)" = "seawall 0.1.0" ] &&
-                            ! "$SEAWALL_BINARY" --help | grep -q '^ *attacks ')sh";
-  return run_shell(script, {"SEAWALL_BINARY=" + binary}, std::chrono::seconds(10)) == 0;
+  const char* script = R"sh(! "$SEAWALL_BINARY" --help | grep -q '^ *attacks ')sh";
+  return is_first_release(binary) && run_shell(script, {"SEAWALL_BINARY=" + binary}, std::chrono::seconds(10)) == 0;
 }
 
 }  // namespace
@@ -31,8 +35,15 @@ void require_supported_releases(const UpgradePlan& plan, const NodeStatuses& nod
     throw Error("{} runs {}. Upgrade it with the `seawall upgrade` of commit 6a3d1eb first. No node has been changed",
                 node.name, kProblem);
   }
+  const bool has_sites = std::ranges::any_of(nodes, [](const NodeStatus& node) { return !node.site.empty(); });
   std::set<std::string> checked_binaries{""};
   for (const UpgradeStep& step : plan.steps) {
+    if (has_sites && step.is_due() && !checked_binaries.contains(step.binary) && is_first_release(step.binary)) {
+      throw Error(
+          "the target of {} is release 0.1.0, which has no sites. Reduce the cluster to one site, remove the site keys "
+          "from cluster.toml and restart the nodes first. No node has been changed",
+          step.name);
+    }
     if (step.is_due() && (step.rule_format == kUnsupportedRuleFormat ||
                           (checked_binaries.insert(step.binary).second && is_unsupported_program(step.binary)))) {
       throw Error(

@@ -134,8 +134,9 @@ std::vector<UpgradeStep> list_unrestored_steps(const UpgradePlan& plan, const Up
 bool UpgradePlan::is_finished() const { return std::ranges::none_of(steps, &UpgradeStep::is_due); }
 
 UpgradePlan make_upgrade_plan(NodeStatuses nodes, const std::string& binary, const std::string& restart_command) {
-  std::ranges::stable_sort(
-      nodes, {}, [](const NodeStatus& node) { return std::pair{node.role == Role::kTracker, node.is_primary}; });
+  std::ranges::stable_sort(nodes, {}, [](const NodeStatus& node) {
+    return std::tuple{node.role == Role::kTracker, node.is_primary, node.site};
+  });
   const std::string build = binary.empty() ? "" : compute_build_id(binary);
   UpgradePlan plan{.restart_command = restart_command};
   for (const NodeStatus& node : nodes) {

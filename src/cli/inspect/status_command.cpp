@@ -78,6 +78,8 @@ std::string format_packet_rate(const json& node, const json& previous) {
 std::string format_status(const json& nodes, json previous_nodes, bool shows_rates) {
   std::vector<TextRow> rows{
       {"NAME", "ROLE", "STATE", "SESSIONS", "RULES", "TABLE VERSION", "DIGEST", "BUILD", "ROUTERS"}};
+  const bool has_sites = std::ranges::any_of(nodes, [](const json& node) { return node.contains("site"); });
+  if (has_sites) rows[0].emplace_back("SITE");
   if (shows_rates) rows[0].emplace_back("PACKETS/S");
   rows[0].emplace_back("NOTES");
   std::string errors;
@@ -89,6 +91,7 @@ std::string format_status(const json& nodes, json previous_nodes, bool shows_rat
       row.push_back(format_field(node, key));
     }
     row.push_back(format_routers(node));
+    if (has_sites) row.push_back(format_field(node, "site"));
     if (shows_rates) row.push_back(format_packet_rate(node, previous_nodes[index]));
     row.push_back(format_notes(node));
     if (node.contains("error")) errors += format_field(node, "error") + "\n";

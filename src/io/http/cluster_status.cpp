@@ -22,6 +22,7 @@ nlohmann::json fetch_node_status(const NodeConfig& node, const Secrets& secrets,
                           {"error", error.what()}};
     for (const char* key : {"pid", "table_version", "table_digest", "session_count", "rule_version"})
       status[key] = nullptr;
+    if (!node.site.empty()) status["site"] = node.site;
     if (dynamic_cast<const CertificateError*>(&error) != nullptr) status["has_certificate_error"] = true;
     return status;
   }

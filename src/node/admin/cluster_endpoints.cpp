@@ -42,6 +42,8 @@ void validate_node_change(AdminApi& api, const NodeConfig& node) {
     throw HttpError(kHttpConflict,
                     fmt::format("node id {} belongs to {}; choose an unused id", node.id, previous->name));
   }
+  // This process may have read its cluster file before the routers of a new site were added.
+  if (!node.site.empty()) cluster.routers.clear();
   validate_cluster_config(cluster);
 }
 

@@ -41,6 +41,17 @@ nlohmann::json format_stage_delay_maxima(const replication::StageDelays& delays)
   return maxima;
 }
 
+/// Maps each other site to its round trip, or to null if this node hears no node there.
+nlohmann::json format_site_round_trips(const NodeReport& report) {
+  auto round_trips = nlohmann::json::object();
+  for (const replication::PeerStatus& peer : report.replica.nodes) {
+    if (peer.site.empty() || peer.site == report.node.site) continue;
+    nlohmann::json& seconds = round_trips[peer.site];
+    if (peer.is_reachable && peer.site_round_trip) seconds = to_seconds(*peer.site_round_trip);
+  }
+  return round_trips;
+}
+
 nlohmann::json format_peers(const replication::Status& status) {
   auto peers = nlohmann::json::array();
   for (const replication::PeerStatus& peer : status.nodes) {
@@ -107,7 +118,7 @@ std::vector<NamedValue> list_replica_counters(const replication::Counters& count
 nlohmann::json format_status(const NodeReport& report) {
   const replication::Status& replica = report.replica;
   std::error_code ignored;
-  return {
+  nlohmann::json status{
       {"name", report.node.name},
       {"id", report.node.id},
       {"role", to_string(report.node.role)},
@@ -160,6 +171,11 @@ nlohmann::json format_status(const NodeReport& report) {
       {"recent", format_counters(report.recent_increases)},
       {"peers", format_peers(replica)},
       {"counters", format_counters(report.counters)}};
+  if (!report.node.site.empty()) {
+    status["site"] = report.node.site;
+    status["site_round_trip_seconds"] = format_site_round_trips(report);
+  }
+  return status;
 }
 
 void remove_block_counters(NodeReport& report) {

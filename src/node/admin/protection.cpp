@@ -8,6 +8,7 @@
 #include <span>
 
 #include "io/http/cluster_status.h"
+#include "node/admin/site_assessment.h"
 #include "node/evidence/traffic_comparison.h"
 #include "replication/model/quorum.h"
 
@@ -74,6 +75,9 @@ class Assessment {
     }
     for (const std::string& name : list_omitted_nodes(nodes)) {
       add_problem(Level::kWarning, "nothing is known about {}, which this cluster.toml lacks", name);
+    }
+    for (const SiteProblem& problem : assess_sites(nodes)) {
+      problems_.push_back({problem.stops_joins ? Level::kPartial : Level::kWarning, problem.text});
     }
     for (const json& node : nodes) check_state(node);
     for (const json& node : nodes) check_faults(node);

@@ -2,12 +2,11 @@
 
 #include <algorithm>
 
+#include "replication/catch_up/search_plan.h"
+
 namespace seawall::replication {
 namespace {
 
-/// Without help from the voters a node polls the others a few at a time: in a large cluster, the connections and polls
-/// between all pairs would leave no CPU time for an election.
-constexpr size_t kSearchNodeCount = 16;
 /// A node without a table takes no traffic, so it polls the others only often enough to keep them reachable.
 constexpr Duration kDonorSearchInterval = 4 * kPollInterval;
 static_assert(kDonorSearchInterval < kPeerTimeout);
@@ -73,19 +72,27 @@ void Poller::send_polls() {
   was_eligible_ |= local_.summary.is_eligible;
   const bool is_search_due =
       store_.get_phase() != Store::Phase::kEmpty || clock_.has_elapsed(search_time_, kDonorSearchInterval);
-  const NodeSet searched_nodes = is_search_due && must_search() ? select_searched_nodes() : NodeSet();
-  if (searched_nodes.any()) search_time_ = poll_time_;
+  NodeSet searched_nodes;
+  if (is_search_due && must_search()) {
+    search_time_ = poll_time_;
+    const auto step_index = static_cast<size_t>((poll_time_ - first_poll_time_) / kResponseTimeout);
+    // A filter may have withdrawn for a superset holder, and returns as soon as that one is silent.
+    searched_nodes = select_searched_nodes(peers_, store_, step_index) | local_.superset_holders;
+  }
   Poll poll{local_.summarize(), clock_.get_now(), local_.report};
   const bool is_non_voting_tracker =
       !peers_.is_voter(peers_.get_local_id()) && !peers_.is_filter(peers_.get_local_id());
   if (is_non_voting_tracker) poll.report.usable_trackers = get_site_health().usable_trackers;
-  const bool is_link_test_due = is_non_voting_tracker && clock_.has_elapsed(link_test_time_, kLinkTestInterval);
+  const SiteMap& sites = peers_.get_sites();
+  const bool seeks_local_donor = sites.has_several_sites() && !store_.is_verified();
+  const bool is_link_test_due =
+      (is_non_voting_tracker || seeks_local_donor) && clock_.has_elapsed(link_test_time_, kLinkTestInterval);
   if (is_link_test_due) link_test_time_ = poll_time_;
   for (const RosterEntry& node : peers_.get_roster().nodes) {
     poll.subscription = subscriber_.get_subscription(node.id);
     const bool is_upstream = poll.subscription || subscriber_.get_upstream() == node.id;
-    const bool is_tested =
-        is_link_test_due && node.kind == NodeKind::kNonVotingTracker && node.id != peers_.get_local_id();
+    const bool is_tested = is_link_test_due && node.kind == NodeKind::kNonVotingTracker &&
+                           node.id != peers_.get_local_id() && sites.is_local(node.id);
     if (node.kind == NodeKind::kVoter || is_upstream || is_tested || searched_nodes.test(node.id))
       outbox_.send(node.id, poll);
   }
@@ -102,20 +109,6 @@ bool Poller::must_search() const {
          (has_fallen_behind || is_drained_filter || !view_.has_witnesses());
 }
 
-NodeSet Poller::select_searched_nodes() const {
-  std::vector<NodeId> candidates;
-  for (const RosterEntry& node : peers_.get_roster().nodes) {
-    if (node.kind != NodeKind::kVoter && node.id != peers_.get_local_id()) candidates.push_back(node.id);
-  }
-  const auto step_count = static_cast<size_t>((clock_.get_now() - first_poll_time_) / kResponseTimeout);
-  NodeSet selected;
-  for (size_t index = 0; index < std::min(kSearchNodeCount, candidates.size()); ++index) {
-    selected.set(candidates[(peers_.get_local_id() + step_count * kSearchNodeCount + index) % candidates.size()]);
-  }
-  // A filter may have withdrawn for one of these, and returns as soon as that one is silent.
-  return selected | local_.superset_holders;
-}
-
 const SiteHealth& Poller::get_site_health() {
   if (clock_.is_recent(site_time_, kEvaluationInterval)) return site_;
   site_time_ = clock_.get_now();
@@ -125,6 +118,7 @@ const SiteHealth& Poller::get_site_health() {
            .running_rule_version = site_.running_rule_version};
   NodeSet backlogged_nodes;
   NodeSet serving_trackers;
+  NodeSet ready_trackers;
   NodeSet& drained_filters = site_.drained_filters.emplace();
   for (const RosterEntry& node : peers_.get_roster().nodes) {
     const Summary& summary = peers_.get_peer(node.id).summary;
@@ -140,27 +134,42 @@ const SiteHealth& Poller::get_site_health() {
       site_.ready_filter_count += is_ready ? 1 : 0;
     } else {
       serving_trackers.set(node.id);
-      site_.usable_trackers.set(node.id, is_ready);
+      ready_trackers.set(node.id, is_ready);
     }
   }
   if (peers_.is_voter(peers_.get_local_id())) {
-    site_.routed_nodes = find_routed_nodes(/*selects_filters=*/true) | find_routed_nodes(/*selects_filters=*/false);
+    NodeSet& routed_nodes = site_.routed_nodes.emplace();
+    const NodeSet filters = peers_.get_roster().get_nodes(NodeKind::kFilter);
+    for (const NodeSet& nodes : peers_.get_sites().list_sites()) {
+      routed_nodes |= find_routed_nodes(nodes & filters) | find_routed_nodes(nodes & ~filters);
+    }
     site_.backlogged_nodes = backlogged_nodes;
   }
-  if (site_.usable_trackers.none()) site_.usable_trackers = serving_trackers;
-  NodeSet owners = site_.usable_trackers & ~find_partly_connected_trackers(site_.usable_trackers);
+  const NodeSet candidates = prefer_at_each_site(ready_trackers, serving_trackers);
+  NodeSet owners = candidates & ~find_partly_connected_trackers(candidates);
   // The primary would miss the summaries of a tracker that it does not hear and that is still in the mirror.
-  if (view_.is_primary() && local_.is_partly_connected && owners.count() > 1) owners.reset(peers_.get_local_id());
-  if (owners.any()) site_.usable_trackers = owners;
+  if (view_.is_primary() && local_.is_partly_connected && (owners & peers_.get_sites().get_local_nodes()).count() > 1) {
+    owners.reset(peers_.get_local_id());
+  }
+  site_.usable_trackers = prefer_at_each_site(owners, candidates);
   return site_;
 }
 
-NodeSet Poller::find_routed_nodes(bool selects_filters) const {
+NodeSet Poller::prefer_at_each_site(const NodeSet& preferred, const NodeSet& fallback) const {
+  NodeSet selected;
+  for (const NodeSet& nodes : peers_.get_sites().list_sites()) {
+    selected |= nodes & ((nodes & preferred).any() ? preferred : fallback);
+  }
+  return selected;
+}
+
+NodeSet Poller::find_routed_nodes(const NodeSet& group) const {
   RouterSet routers = 0;
   NodeSet nodes;
   for (const RosterEntry& node : peers_.get_roster().nodes) {
+    if (!group.test(node.id)) continue;
     const Summary& summary = peers_.get_peer(node.id).summary;
-    if (peers_.is_filter(node.id) != selects_filters || !peers_.is_reachable(node.id) || !summary.routing) continue;
+    if (!peers_.is_reachable(node.id) || !summary.routing) continue;
     routers |= summary.routing->usable_routers;
     nodes.set(node.id, summary.health == Health::kReady && summary.routing->ready_routers != 0);
   }

@@ -24,10 +24,11 @@ class Poller {
 
  private:
   [[nodiscard]] bool must_search() const;
-  [[nodiscard]] NodeSet select_searched_nodes() const;
   const SiteHealth& get_site_health();
-  /// Returns the part of SiteHealth::routed_nodes for one role.
-  [[nodiscard]] NodeSet find_routed_nodes(bool selects_filters) const;
+  /// Returns the part of SiteHealth::routed_nodes for `group`, the nodes of one role at one site.
+  [[nodiscard]] NodeSet find_routed_nodes(const NodeSet& group) const;
+  /// Returns `preferred`, and the nodes of `fallback` at the sites that have none of those.
+  [[nodiscard]] NodeSet prefer_at_each_site(const NodeSet& preferred, const NodeSet& fallback) const;
   /// Returns those of `trackers` that have not heard another one for a while. They would miss its flow summaries.
   NodeSet find_partly_connected_trackers(const NodeSet& trackers);
 

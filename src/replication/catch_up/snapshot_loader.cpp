@@ -95,7 +95,8 @@ void SnapshotLoader::handle_part(NodeId source, const SnapshotPart& part) {
 
 void SnapshotLoader::request_partitions() {
   // A slow poll suggests that the snapshot fills a queue that the live stream shares.
-  const bool is_congested = peers_.get_peer(transfer_->donor).round_trip > 2 * kPollInterval;
+  const bool is_congested = peers_.get_peer(transfer_->donor).round_trip >
+                            2 * kPollInterval + peers_.get_sites().get_link_delay(transfer_->donor);
   const uint64_t window =
       is_congested || transfer_->received_count == 0
           ? kWindowPartitionCountMin

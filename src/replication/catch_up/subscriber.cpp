@@ -125,7 +125,11 @@ void Subscriber::start_snapshot(std::optional<NodeId> suggested_donor) {
     const bool has_repeated_mismatch = counters_.digest_mismatches > 1;
     if (!has_view_started || has_repeated_mismatch || (!is_ahead && !suggested_donor)) donor = primary;
   }
-  if (donor) loader_.start(*donor, false);
+  if (!donor) return;
+  if (clock_.has_elapsed(std::exchange(donor_choice_time_, clock_.get_now()), kStallTimeout)) {
+    first_donor_choice_time_ = clock_.get_now();
+  }
+  if (!selector_.must_await_local_donor(*donor, first_donor_choice_time_)) loader_.start(*donor, false);
 }
 
 /// Sends the committed batches that `target` lacks. It can then confirm this node's table, and streams them to others.

@@ -68,6 +68,9 @@ class Subscriber {
   Instant abandoned_send_time_ = kNever;
   Instant retained_send_time_ = kNever;
   Instant first_donor_time_ = kNever;
+  /// The first and the last choice of a donor for the snapshot that this node needs now.
+  Instant first_donor_choice_time_ = kNever;
+  Instant donor_choice_time_ = kNever;
   Instant ahead_since_ = kNever;
   /// The last position from which a filter could not stream, and when it first said so.
   Version refused_version_;

@@ -8,6 +8,8 @@ namespace seawall::replication {
 namespace {
 
 constexpr unsigned kDelayDoublingCountMax = 3;
+/// Several times what a full table takes between two sites.
+constexpr Duration kLocalDonorTimeout = std::chrono::seconds(60);
 
 }  // namespace
 
@@ -22,12 +24,16 @@ bool UpstreamSelector::is_usable(NodeId node) const {
 }
 
 std::optional<NodeId> UpstreamSelector::find_most_advanced() const {
-  const auto get_rank = [this](NodeId node) {
+  const SiteMap& sites = peers_.get_sites();
+  const auto get_rank = [&](NodeId node) {
     const Peer& peer = peers_.get_peer(node);
     // A node that has not just answered may be unable to receive the subscription.
-    const bool can_stream =
-        clock_.is_recent(peer.answered_poll_time, 2 * kPollInterval) && peer.summary.applied > store_.get_applied();
-    return std::tuple(can_stream, peer.summary.applied, !peers_.is_filter(node), peer.summary_time);
+    const bool can_stream = clock_.is_recent(peer.answered_poll_time, 2 * kPollInterval + sites.get_link_delay(node)) &&
+                            peer.summary.applied > store_.get_applied();
+    const bool has_target_locally =
+        sites.has_several_sites() && sites.is_local(node) && target_.is_set() && peer.summary.applied >= target_;
+    return std::tuple(can_stream, has_target_locally, peer.summary.applied, sites.is_local(node),
+                      !peers_.is_filter(node), peer.summary_time);
   };
   std::optional<NodeId> best;
   for (const RosterEntry& node : peers_.get_roster().nodes) {
@@ -39,17 +45,36 @@ std::optional<NodeId> UpstreamSelector::find_most_advanced() const {
 std::optional<NodeId> UpstreamSelector::find_preferred() const {
   const std::optional<NodeId> primary = view_.find_primary();
   if (!primary) return std::nullopt;
+  const NodeId local_id = peers_.get_local_id();
+  const SiteMap& sites = peers_.get_sites();
   const NodeSet& usable_trackers = peers_.get_peer(*primary).site.usable_trackers;
-  std::vector<NodeId> candidates;
+  std::vector<NodeId> relays;
+  std::vector<NodeId> backups;
+  std::optional<NodeId> remote_backup;
   for (const RosterEntry& node : peers_.get_roster().nodes) {
-    if (node.id == *primary || node.id == peers_.get_local_id()) continue;
+    if (node.id == *primary || node.id == local_id) continue;
     const Summary& summary = peers_.get_peer(node.id).summary;
-    if (node.kind == NodeKind::kVoter ? is_usable(node.id) && summary.is_current && !summary.is_draining
-                                      : peers_.is_filter(peers_.get_local_id()) && usable_trackers.test(node.id)) {
-      candidates.push_back(node.id);
+    if (node.kind != NodeKind::kVoter) {
+      if (usable_trackers.test(node.id) && sites.is_local(node.id)) relays.push_back(node.id);
+    } else if (is_usable(node.id) && summary.is_current && !summary.is_draining) {
+      if (sites.is_local(node.id)) {
+        backups.push_back(node.id);
+      } else if (!remote_backup || sites.get_link_delay(node.id) < sites.get_link_delay(*remote_backup)) {
+        remote_backup = node.id;
+      }
     }
   }
-  return candidates.empty() ? primary : candidates[peers_.get_local_id() % candidates.size()];
+  const auto select_spread = [local_id](const std::vector<NodeId>& nodes) { return nodes[local_id % nodes.size()]; };
+  if (peers_.is_filter(local_id) && !relays.empty()) {
+    // Backups commit, write the image and answer every poll, so they stream to filters only if the relays are fewer.
+    if (relays.size() <= backups.size()) relays.insert(relays.begin(), backups.begin(), backups.end());
+    return select_spread(relays);
+  }
+  if (!backups.empty()) return select_spread(backups);
+  if (sites.is_local(*primary)) return primary;
+  // The site has no working voter. Its first tracker fetches the log, from a backup, where each batch commits first.
+  const auto first_relay = std::ranges::min_element(relays);
+  return first_relay != relays.end() && *first_relay < local_id ? *first_relay : remote_backup.value_or(*primary);
 }
 
 bool UpstreamSelector::is_lagging() {
@@ -113,14 +138,31 @@ void UpstreamSelector::switch_to(std::optional<NodeId> node) {
   ++counters_.upstream_changes;
 }
 
+bool UpstreamSelector::must_await_local_donor(NodeId donor, Instant start_time) const {
+  const SiteMap& sites = peers_.get_sites();
+  const NodeId local_id = peers_.get_local_id();
+  if (sites.is_local(donor) || peers_.is_voter(local_id) || !sites.is_anycast()) return false;
+  // Without a ready filter at any site, the routers may use this one.
+  const std::optional<NodeId> primary = view_.find_primary();
+  if (!primary || peers_.get_peer(*primary).site.ready_filter_count == 0) return false;
+  return std::ranges::any_of(peers_.get_roster().nodes, [&](const RosterEntry& node) {
+    const bool loads_first = node.kind == NodeKind::kVoter ||
+                             (node.kind != NodeKind::kFilter && (peers_.is_filter(local_id) || node.id < local_id));
+    if (!loads_first || !sites.is_local(node.id)) return false;
+    if (!peers_.is_reachable(node.id)) return clock_.is_recent(start_time, kStallTimeout);  // It may be starting.
+    return !peers_.get_peer(node.id).summary.is_current && clock_.is_recent(start_time, kLocalDonorTimeout);
+  });
+}
+
 std::optional<NodeId> UpstreamSelector::select_donor(std::optional<NodeId> avoided) const {
   const auto get_rank = [&](NodeId node) {
     const Summary& summary = peers_.get_peer(node).summary;
     // Current nodes are equally good, so the load is spread. Among the others the newest table wins.
     const uint64_t index = summary.is_current ? 0 : summary.applied.index;
     const unsigned spread = (node + 1U) * (peers_.get_local_id() + 1U) * 2654435761U;
-    return std::tuple(summary.applied.view, node != avoided, summary.is_current, index, !peers_.is_filter(node),
-                      !summary.is_draining, summary.leadership != Leadership::kPrimary, spread);
+    return std::tuple(summary.applied.view, node != avoided, summary.is_current, index,
+                      peers_.get_sites().is_local(node), !peers_.is_filter(node), !summary.is_draining,
+                      summary.leadership != Leadership::kPrimary, spread);
   };
   std::optional<NodeId> best;
   for (const RosterEntry& node : peers_.get_roster().nodes) {

@@ -6,8 +6,8 @@
 
 namespace seawall::replication {
 
-/// Chooses where a node gets committed batches and snapshots: spread over the trackers other than the primary while
-/// all is well, and from whichever node is ahead when it is not.
+/// Chooses where a node gets committed batches and snapshots: spread over its site's trackers other than the primary
+/// while all is well, and from whichever node is ahead when it is not.
 class UpstreamSelector {
  public:
   explicit UpstreamSelector(Core& core);
@@ -18,6 +18,9 @@ class UpstreamSelector {
   bool try_switch_to_voter();
   /// Returns the best reachable donor, which is `avoided` only if no other has as new a view.
   [[nodiscard]] std::optional<NodeId> select_donor(std::optional<NodeId> avoided) const;
+  /// Returns true while `donor` is at another site and a tracker at this one will soon be a donor, so that the table
+  /// crosses the link once. This node has needed a snapshot since `start_time`.
+  [[nodiscard]] bool must_await_local_donor(NodeId donor, Instant start_time) const;
 
  private:
   [[nodiscard]] bool is_usable(NodeId node) const;

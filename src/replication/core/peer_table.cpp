@@ -15,6 +15,7 @@ PeerTable::PeerTable(const Clock& clock, NodeId local_id, const Roster& roster)
 
 void PeerTable::set_roster(const Roster& roster) {
   roster_ = roster;
+  sites_.set_roster(roster, local_id_);
   listed_set_ = roster.get_nodes();
   voter_set_ = roster.get_nodes(NodeKind::kVoter);
   filter_set_ = roster.get_nodes(NodeKind::kFilter);
@@ -32,11 +33,23 @@ Duration PeerTable::get_batch_interval() const {
   return kBatchIntervalMin * std::clamp<int64_t>(std::ssize(filters_), kFiltersPerInterval, 64) / kFiltersPerInterval;
 }
 
+Duration PeerTable::compute_quorum_delay() const {
+  if (!sites_.has_several_sites()) return {};
+  Duration shortest = kSiteRoundTripMax;
+  Duration second_shortest = kSiteRoundTripMax;
+  for (const NodeId voter : voters_) {
+    if (!is_reachable(voter) || !get_peer(voter).summary.is_intact) continue;
+    second_shortest = std::min(second_shortest, std::max(shortest, sites_.get_link_delay(voter)));
+    shortest = std::min(shortest, sites_.get_link_delay(voter));
+  }
+  return second_shortest;
+}
+
 bool PeerTable::hears_trackers(NodeId node, const NodeSet& trackers) const {
   // Only the primary excludes trackers, so every other one names all the trackers that it hears.
   const Peer& peer = get_peer(node);
   NodeSet heard_trackers = is_voter(node) ? peer.site.usable_trackers : peer.report.usable_trackers.value_or(trackers);
-  return (trackers & ~heard_trackers.set(node)).none();
+  return (trackers & sites_.get_site_nodes(node) & ~heard_trackers.set(node)).none();
 }
 
 NodeSet PeerTable::find_used_filters() const {
@@ -68,7 +81,7 @@ RouterSet PeerTable::find_served_routers(const NodeSet& filters) const {
   for (const NodeId filter : filters_) {
     if (!filters.test(filter)) continue;
     const std::optional<Routing>& routing = get_peer(filter).summary.routing;
-    routers |= is_answering(filter) && routing ? routing->usable_routers : ~RouterSet{0};
+    routers |= sites_.is_local(filter) && is_answering(filter) && routing ? routing->usable_routers : ~RouterSet{0};
   }
   return routers;
 }
@@ -157,6 +170,7 @@ void PeerTable::record_reply(NodeId source, const Reply& reply) {
   Peer& peer = peers_.at(source);
   peer.answered_poll_time = reply.poll_send_time;
   peer.round_trip = clock_.get_now() - reply.poll_send_time;
+  sites_.record_round_trip(source, peer.round_trip, clock_.get_now());
   peer.site = reply.site;
   peer.extra_set_ids = reply.extra_set_ids.value_or(std::vector<uint64_t>());
   peer.copied_set_ids = reply.copied_set_ids.value_or(std::vector<uint64_t>());

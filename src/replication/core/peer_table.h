@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "replication/core/clock.h"
+#include "replication/core/site_map.h"
 #include "replication/model/messages.h"
 #include "replication/model/quorum.h"
 
@@ -34,6 +35,7 @@ class PeerTable {
 
   [[nodiscard]] NodeId get_local_id() const { return local_id_; }
   [[nodiscard]] const Roster& get_roster() const { return roster_; }
+  [[nodiscard]] const SiteMap& get_sites() const { return sites_; }
   [[nodiscard]] const std::vector<NodeId>& get_voters() const { return voters_; }
   [[nodiscard]] const std::vector<NodeId>& get_filters() const { return filters_; }
   [[nodiscard]] bool is_listed(NodeId node) const { return node < kNodeCountMax && listed_set_.test(node); }
@@ -47,6 +49,8 @@ class PeerTable {
   }
   /// Each batch costs a write and a wake-up for every filter, so the interval between batches grows with their number.
   [[nodiscard]] Duration get_batch_interval() const;
+  /// Returns the link delay within which this node reaches two voters: that of a commit, and of a proof of currency.
+  [[nodiscard]] Duration compute_quorum_delay() const;
 
   [[nodiscard]] const Peer& get_peer(NodeId node) const { return peers_.at(node); }
   [[nodiscard]] bool is_reachable(NodeId node) const {
@@ -54,7 +58,8 @@ class PeerTable {
   }
   /// Returns true if the links to and from `node` both work, and without a long delay.
   [[nodiscard]] bool is_answering(NodeId node) const {
-    return is_reachable(node) && clock_.is_recent(get_peer(node).answered_poll_time, kPeerTimeout);
+    return is_reachable(node) &&
+           clock_.is_recent(get_peer(node).answered_poll_time, kPeerTimeout + sites_.get_link_delay(node));
   }
   /// Returns true if a request to `node` can be answered, however slowly. A voter does not poll most nodes, so it can
   /// only tell that it hears them.
@@ -63,13 +68,15 @@ class PeerTable {
     return is_reachable(node) && ((is_voter(local_id_) && !is_voter(node)) ||
                                   clock_.is_recent(peer.answered_poll_time + peer.round_trip, kPeerTimeout));
   }
-  /// Returns true if the tracker `node`, which is not the primary, last reported to hear all others of `trackers`.
+  /// Returns true if the tracker `node`, which is not the primary, last reported to hear all others of `trackers`
+  /// at its site.
   [[nodiscard]] bool hears_trackers(NodeId node, const NodeSet& trackers) const;
   /// Returns the reachable filters that are not down and, unless the site has never used BFD, have a router's session.
   [[nodiscard]] NodeSet find_used_filters() const;
   /// Returns such filters, other than this node, that this node or a voter that answers it hears.
   [[nodiscard]] NodeSet find_other_used_filters() const;
-  /// Returns the routers that have a session with one of `filters`, or all routers if the sessions of one are unknown.
+  /// Returns the routers that have a session with one of `filters`, or all routers if the sessions of one are unknown,
+  /// or if one is at another site, to which a router's traffic moves when it withdraws its announcement.
   [[nodiscard]] RouterSet find_served_routers(const NodeSet& filters) const;
   /// Returns the reachable filters without any router's `ready` session, provided that another one has that of every
   /// router. Otherwise a router may ignore BFD, or use `degraded` filters.
@@ -97,6 +104,7 @@ class PeerTable {
   const Clock& clock_;
   NodeId local_id_;
   Roster roster_;
+  SiteMap sites_;
   std::vector<NodeId> voters_;
   std::vector<NodeId> filters_;
   NodeSet listed_set_;

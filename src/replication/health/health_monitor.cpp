@@ -64,7 +64,8 @@ void HealthMonitor::update_health() {
   basis_ = freshness_.compute_basis();
   last_proof_time_ = std::max(last_proof_time_, basis_);
   local_.summary.is_current = clock_.is_recent(basis_, kCurrentLease);
-  local_.is_lagging = clock_.has_elapsed(basis_, kCurrentLease / 2) && clock_.is_recent(basis_, kMemberLease);
+  local_.is_lagging = clock_.has_elapsed(basis_, (kCurrentLease + peers_.compute_quorum_delay()) / 2) &&
+                      clock_.is_recent(basis_, kMemberLease);
   local_.summary.was_current = local_.summary.is_current || local_.summary.was_current.value_or(false);
   gate_.update_gate();
 
@@ -234,7 +235,9 @@ void HealthMonitor::update_site(Lease& lease) {
   // A tracker that is cut off from the primary stays in the mirror until it is lost. The primary then excludes both
   // of them, and this arrives at the same owners without its reply.
   const NodeSet connected_trackers = update_tracker_links();
-  if (local_.is_partly_connected && source != view_.find_primary()) lease.usable_trackers = connected_trackers;
+  if (local_.is_partly_connected && source != view_.find_primary()) {
+    lease.usable_trackers = connected_trackers | (lease.usable_trackers & ~peers_.get_sites().get_local_nodes());
+  }
   if (!source || lease.usable_trackers.none()) lease.usable_trackers = NodeSet().set(peers_.get_local_id());
 }
 
@@ -245,6 +248,7 @@ NodeSet HealthMonitor::update_tracker_links() {
       named_trackers |= peers_.get_peer(voter).site.usable_trackers;
   }
   named_trackers.reset(peers_.get_local_id());
+  named_trackers &= peers_.get_sites().get_local_nodes();  // Summaries stay at their site.
   NodeSet heard_trackers;
   NodeSet connected_trackers;
   for (const RosterEntry& node : peers_.get_roster().nodes) {

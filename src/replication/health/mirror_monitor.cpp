@@ -40,10 +40,13 @@ void MirrorMonitor::reset_backoff() {
 
 uint64_t MirrorMonitor::count_new_flows() {
   uint64_t new_count = 0;
-  for (const NodeId voter : peers_.get_voters()) {
-    const std::optional<uint64_t> count = peers_.get_peer(voter).summary.confirmed_flow_count;
+  const SiteMap& sites = peers_.get_sites();
+  for (const RosterEntry& node : peers_.get_roster().nodes) {
+    // Each site mirrors its own servers, and may have only one voter.
+    if (sites.has_several_sites() ? !sites.is_local(node.id) : node.kind != NodeKind::kVoter) continue;
+    const std::optional<uint64_t> count = peers_.get_peer(node.id).summary.confirmed_flow_count;
     if (!count) continue;
-    uint64_t& previous_count = confirmed_flow_counts_.try_emplace(voter, *count).first->second;
+    uint64_t& previous_count = confirmed_flow_counts_.try_emplace(node.id, *count).first->second;
     new_count += *count - std::min(*count, std::exchange(previous_count, *count));
   }
   return new_count;

@@ -28,10 +28,10 @@ bool WithdrawalBackoff::are_sufficient(NodeSet others, const SiteHealth& site) c
   const NodeId local_id = peers_.get_local_id();
   const Roster& roster = peers_.get_roster();
   const NodeSet filters = roster.get_nodes(NodeKind::kFilter);
-  const NodeSet role = filters.test(local_id) ? filters : roster.get_nodes() & ~filters;
+  const NodeSet role = peers_.get_sites().get_local_nodes() & (filters.test(local_id) ? filters : ~filters);
   // Filters that have failed or are drained do not use up the spare ones, as long as half of all remain.
   const size_t node_count =
-      NodeSet(filters.test(local_id) ? site.used_filters.value_or(role) : role).set(local_id).count();
+      NodeSet(filters.test(local_id) ? site.used_filters.value_or(role) & role : role).set(local_id).count();
   const size_t other_count = (others.reset(local_id) & role).count();
   return other_count >= node_count - count_spare_nodes(node_count) && 2 * other_count >= role.count();
 }

@@ -17,7 +17,8 @@ struct RosterEntry {
   NodeId id = 0;
   NodeKind kind = NodeKind::kFilter;
   std::string name;
-  /// Opaque to replication: whatever the host needs to reach a node that its own cluster file does not list.
+  /// JSON with whatever the host needs to reach a node that its own cluster file does not list. Replication reads only
+  /// its "site".
   std::string descriptor;
 
   bool operator==(const RosterEntry&) const = default;

@@ -144,6 +144,8 @@ struct PeerStatus {
   Version version;
   uint64_t stored_rule_version = 0;
   uint64_t running_rule_version = 0;
+  std::string site;
+  std::optional<Duration> site_round_trip;  ///< See SiteMap::find_round_trip.
 };
 
 struct Status {

@@ -35,10 +35,13 @@ std::optional<StopRefusal> check_stop(const LeavingNode& node, std::span<const R
     if (is_filter && replacements.filter_count == 0)
       return refuse(StopObstacle::kNoReplacement, "no ready filter; wait until another is ready");
     // Two trackers remain, so that one never receives the whole mirror.
-    if ((node.routers & ~(is_filter ? routers_with_one : routers_with_two)) != 0) {
+    const bool needs_one = is_filter || node.has_several_sites;
+    if ((node.routers & ~(needs_one ? routers_with_one : routers_with_two)) != 0) {
       return refuse(StopObstacle::kUnservedRouter,
                     fmt::format("{} with BFD to every router; check the others' router links and cluster.toml",
-                                is_filter ? "no ready filter" : "fewer than two ready trackers"));
+                                is_filter   ? "no ready filter"
+                                : needs_one ? "no ready tracker"
+                                            : "fewer than two ready trackers"));
     }
   }
   if (!node.leaves_quorum || node.kind == NodeKind::kNonVotingTracker ||

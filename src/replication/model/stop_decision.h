@@ -20,6 +20,8 @@ struct LeavingNode {
   bool leaves_quorum = true;
   /// The routers that use the node.
   RouterSet routers = 0;
+  /// The cluster has several sites, which share the mirror's load, so one tracker may receive that of a router.
+  bool has_several_sites = false;
 };
 
 /// Another node, which has not been allowed to stop.

@@ -27,12 +27,13 @@ void ReplacementMonitor::update_restarting_routers(RouterSet served_routers) {
 
 void ReplacementMonitor::update_replacements() {
   const Instant now = clock_.get_now();
-  const NodeSet used_filters = peers_.find_other_used_filters();
+  const NodeSet& local_nodes = peers_.get_sites().get_local_nodes();
+  const NodeSet used_filters = peers_.find_other_used_filters() & local_nodes;
   NodeSet members;
   NodeSet drained_filters;
   bool has_healthy_filter = false;
   for (const NodeId filter : peers_.get_filters()) {
-    if (filter == peers_.get_local_id()) continue;
+    if (filter == peers_.get_local_id() || !local_nodes.test(filter)) continue;
     members.set(filter, store_.get_state().members.at(filter).incarnation != 0);
     if (!peers_.is_answering(filter)) continue;
     filter_answer_time_ = now;

@@ -77,7 +77,8 @@ std::optional<StopRefusal> check_drain(const PeerTable& peers, NodeId node, bool
       leaving_node = {.name = entry.name,
                       .kind = entry.kind,
                       .leaves_quorum = is_stop && summary.is_survivor(),
-                      .routers = routing.usable_routers & ~routing.retired_routers.value_or(0)};
+                      .routers = routing.usable_routers & ~routing.retired_routers.value_or(0),
+                      .has_several_sites = peers.get_sites().has_several_sites()};
     } else if (!stopping_nodes.test(entry.id) && peers.is_reachable(entry.id)) {
       remaining_nodes.push_back({.kind = entry.kind,
                                  .can_replace = summary.health == Health::kReady,

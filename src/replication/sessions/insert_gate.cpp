@@ -17,38 +17,37 @@ bool InsertGate::is_current(NodeId node) const {
          summary.applied.index >= index_min_;
 }
 
-/// A router that has a ready filter uses no other. A site that has never had a BFD session has static routes, and
-/// waiting for them would let one dead filter stop every join.
+/// A router that has a ready filter uses no other, and under anycast one without any gets no traffic while another has
+/// one. A silent filter may have a session with every declared router, because a router that only cut-off nodes reach
+/// looks like one that is off. A cluster that has never had a BFD session has static routes, and waiting for them would
+/// let one dead filter stop every join.
 bool InsertGate::may_route_to_stale_filter() const {
-  Routing combined;
-  RouterSet running_routers = 0;
-  for (const RosterEntry& node : peers_.get_roster().nodes) {
-    if (!is_polling(node.id)) continue;
-    const Routing routing = peers_.get_peer(node.id).summary.routing.value_or(Routing{});
-    running_routers |= routing.usable_routers;
-    if (node.kind == NodeKind::kFilter) combined.listed_routers |= routing.listed_routers;
-  }
+  RouterSet declared_routers = 0;
+  RouterSet ready_routers = 0;
+  RouterSet used_routers = 0;
   bool has_stale_filter = false;
+  bool has_silent_filter = false;
   for (const NodeId filter : peers_.get_filters()) {
     has_stale_filter |= !is_current(filter);
     const Summary& summary = peers_.get_peer(filter).summary;
     const Routing routing = summary.routing.value_or(Routing{});
     if (!is_polling(filter)) {
-      // A silent filter may have a session with any router that runs, even one that it has never reported.
-      const RouterSet possible_routers = routing.usable_routers | (summary.is_draining ? 0 : combined.listed_routers);
-      combined.usable_routers |= possible_routers & running_routers;
+      has_silent_filter |= !summary.is_draining || routing.usable_routers != 0;
       continue;
     }
-    combined.usable_routers |= routing.usable_routers;
-    if (summary.health == Health::kReady) combined.ready_routers |= routing.ready_routers;
+    used_routers |= routing.usable_routers;
+    declared_routers |= routing.listed_routers & ~routing.retired_routers.value_or(0);
+    if (summary.health == Health::kReady) ready_routers |= routing.ready_routers;
   }
-  if (!has_stale_filter || combined.listed_routers == 0) return false;
-  if (combined.usable_routers != 0) return (combined.usable_routers & ~combined.ready_routers) != 0;
-  const auto was_routed = [this](const RosterEntry& node) {
+  if (!has_stale_filter || declared_routers == 0) return false;
+  if (ready_routers != 0) {
+    const RouterSet possible_routers = used_routers | (has_silent_filter ? declared_routers : 0);
+    return !peers_.get_sites().is_anycast() && (possible_routers & ~ready_routers) != 0;
+  }
+  return std::ranges::any_of(peers_.get_roster().nodes, [this](const RosterEntry& node) {
     const Peer& peer = peers_.get_peer(node.id);
     return peer.routed_time != kNever || peer.summary.routing.value_or(Routing{}).usable_routers != 0;
-  };
-  return combined.ready_routers == 0 && std::ranges::any_of(peers_.get_roster().nodes, was_routed);
+  });
 }
 
 /// A power loss would lose every session since the last voter's log ended. A failed disk is never waited for.

@@ -14,7 +14,9 @@ class InsertGate {
 
   [[nodiscard]] bool is_open() const { return is_open_; }
   /// Returns true while the first reports of a new view are on their way. Inserts should wait instead of being refused.
-  [[nodiscard]] bool is_starting() const { return !is_open_ && clock_.is_recent(start_time_, 2 * kPollInterval); }
+  [[nodiscard]] bool is_starting() const {
+    return !is_open_ && clock_.is_recent(start_time_, 2 * (kPollInterval + peers_.compute_quorum_delay()));
+  }
   /// Returns true if most of the polling filters that have had a table are not current.
   [[nodiscard]] bool are_filters_behind() const { return are_filters_behind_; }
   /// Returns true once an activation quorum has followed this view, so that no later recovery can overlook it.

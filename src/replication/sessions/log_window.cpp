@@ -42,6 +42,7 @@ LogWindow::AppliedIndexes LogWindow::find_applied_indexes() {
   std::vector<uint64_t> indexes;
   uint64_t by_all_ready = UINT64_MAX;
   size_t filter_count = 0;
+  link_delay_ = peers_.compute_quorum_delay();
   for (const NodeId filter : peers_.get_filters()) {
     const Peer& peer = peers_.get_peer(filter);
     const bool is_ready = peer.summary.health == Health::kReady;
@@ -50,6 +51,7 @@ LogWindow::AppliedIndexes LogWindow::find_applied_indexes() {
     ++filter_count;
     if (!peers_.is_reachable(filter) || !peer.summary.is_verified || peer.summary.is_draining) continue;
     indexes.push_back(peer.summary.applied.view == view_.get_fence() ? peer.summary.applied.index : 0);
+    link_delay_ = std::max(link_delay_, peers_.get_sites().get_link_delay(filter));
     if (is_ready) by_all_ready = std::min(by_all_ready, indexes.back());
   }
   if (indexes.empty()) return {UINT64_MAX, UINT64_MAX};
@@ -65,7 +67,8 @@ void LogWindow::release_entries(uint64_t index) {
     unapplied_bytes_.at(static_cast<size_t>(run.kind)) -= run.size;
     applied_bytes_ += run.size;
   }
-  for (; !applied_.empty() && clock_.has_elapsed(applied_.front().time, kSampleDuration); applied_.pop_front()) {
+  for (; !applied_.empty() && clock_.has_elapsed(applied_.front().time, kSampleDuration + link_delay_);
+       applied_.pop_front()) {
     applied_bytes_ -= applied_.front().size;
   }
 }
@@ -76,7 +79,8 @@ void LogWindow::update_window() {
   update_time_ = now;
   const AppliedIndexes indexes = find_applied_indexes();
   const auto oldest = std::ranges::upper_bound(unapplied_, indexes.by_most, {}, &EntryRun::index);
-  const Duration delay = oldest == unapplied_.end() ? Duration{} : now - oldest->time;
+  // The distance to the filters is no queue, but it uses up part of the lease, so it is not subtracted in full.
+  const Duration delay = oldest == unapplied_.end() ? Duration{} : now - oldest->time - link_delay_ * 3 / 4;
   if (delay >= kQueueingDelay) queueing_time_ = now;
   if (delay >= kCongestionDelay) congestion_time_ = now;
   const bool is_congested = clock_.is_recent(congestion_time_, kCongestionDuration);

@@ -52,6 +52,7 @@ class LogWindow {
   Instant congestion_time_ = kNever;
   Instant queueing_time_ = kNever;
   Instant update_time_ = kNever;
+  Duration link_delay_{};  ///< To the farthest site that the window waits for.
   size_t window_bytes_ = 0;
 };
 

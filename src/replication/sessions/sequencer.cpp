@@ -122,7 +122,8 @@ void Sequencer::sequence_submissions(const SessionLimits* limits) {
   if (is_idle() || !has_view_started() || gate_.is_starting()) return;
   if (store_.get_applied().index < barrier_index_) return;
   const bool is_congested = gate_.are_filters_behind() || local_.is_lagging ||
-                            (!append_times_.empty() && clock_.has_elapsed(append_times_.front(), kPollInterval));
+                            (!append_times_.empty() &&
+                             clock_.has_elapsed(append_times_.front(), kPollInterval + peers_.compute_quorum_delay()));
   refresh_pace_.refill(clock_.get_now(), is_congested ? kRefreshesPerSecondWhileCongested : kRefreshesPerSecondMax,
                        kRefreshBurst);
   if (store_.get_log().get_tail_bytes() > kUncommittedChunkCountMax * options_.chunk_bytes) return;

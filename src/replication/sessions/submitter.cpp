@@ -10,7 +10,12 @@ namespace {
 /// The primary's queue is twice as long, so it refuses no submission while nodes agree on the roster.
 constexpr size_t kInFlightEntryCountMax = size_t{1} << 18;
 constexpr size_t kSubmissionsPerChunk = 4;
-constexpr Duration kAdoptionSampleDuration = std::chrono::milliseconds(50);
+
+/// Longer than the round trip to the primary, so that the number of submissions in flight can grow.
+Duration get_adoption_sample_duration(const PeerTable& peers, const ViewState& view) {
+  return std::chrono::milliseconds(50) +
+         peers.get_sites().get_link_delay(view.find_primary().value_or(peers.get_local_id()));
+}
 
 }  // namespace
 
@@ -47,7 +52,7 @@ void Submitter::handle_result(const SubmitResult& result) {
   }
   if (pending->submission.kind == SubmitKind::kAdopted && result.version.is_set()) {
     adoption_result_times_.push_back(clock_.get_now());
-    while (clock_.has_elapsed(adoption_result_times_.front(), kAdoptionSampleDuration))
+    while (clock_.has_elapsed(adoption_result_times_.front(), get_adoption_sample_duration(peers_, view_)))
       adoption_result_times_.pop_front();
   }
   pending->awaits_result = false;
@@ -127,7 +132,9 @@ bool Submitter::can_add_adoption() const {
   const auto is_unanswered = [](const Pending& pending) {
     return pending.submission.kind == SubmitKind::kAdopted && !pending.result.is_set();
   };
-  const auto is_recent = [this](Instant time) { return clock_.is_recent(time, kAdoptionSampleDuration); };
+  const auto is_recent = [this](Instant time) {
+    return clock_.is_recent(time, get_adoption_sample_duration(peers_, view_));
+  };
   return std::ranges::count_if(pending_, is_unanswered) <= std::ranges::count_if(adoption_result_times_, is_recent);
 }
 

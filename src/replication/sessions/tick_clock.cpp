@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <ranges>
 
 namespace seawall::replication {
 
@@ -157,7 +158,25 @@ bool TickClock::are_non_members_stopped() const {
   return (non_members & ~unrestarted_nodes).none();
 }
 
+/// The routers of a site without a ready filter have withdrawn its announcement, provided that another site has one.
+/// Waiting for such a site would let the table fill, and so stop new sessions everywhere.
 bool TickClock::must_restart_hold() const {
+  const ReplicatedState& state = store_.get_state();
+  const auto is_announced = [&](const NodeSet& site) {
+    return std::ranges::any_of(peers_.get_filters(), [&](NodeId filter) {
+      const Peer& peer = peers_.get_peer(filter);
+      return site.test(filter) && state.members.at(filter).incarnation != 0 &&
+             clock_.is_recent(peer.routed_time, kMemberLease);
+    });
+  };
+  const auto has_unreported_use = [this](const NodeSet& site) { return may_use_lost_node(site); };
+  const SiteMap& sites = peers_.get_sites();
+  return may_use_lost_node(~NodeSet()) ||
+         (sites.has_several_sites() &&
+          std::ranges::any_of(sites.list_sites() | std::views::filter(is_announced), has_unreported_use));
+}
+
+bool TickClock::may_use_lost_node(const NodeSet& nodes) const {
   const ReplicatedState& state = store_.get_state();
   for (const bool is_filter : {false, true}) {
     bool has_lost_node = false;
@@ -165,7 +184,7 @@ bool TickClock::must_restart_hold() const {
     bool has_non_member = false;
     bool was_routed = false;
     for (const RosterEntry& node : state.roster.nodes) {
-      if (peers_.is_filter(node.id) != is_filter) continue;
+      if (!nodes.test(node.id) || peers_.is_filter(node.id) != is_filter) continue;
       const Member& member = state.members.at(node.id);
       const Peer& peer = peers_.get_peer(node.id);
       // A router that misses the withdrawal of a lost node uses it for the whole detection time.

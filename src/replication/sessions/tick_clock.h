@@ -55,6 +55,8 @@ class TickClock {
   /// Returns true if every node that is no member has left, and no member has answered a later process of one.
   [[nodiscard]] bool are_non_members_stopped() const;
   [[nodiscard]] bool must_restart_hold() const;
+  /// Returns true if the routers of `nodes` may send packets to one of them that is not a member.
+  [[nodiscard]] bool may_use_lost_node(const NodeSet& nodes) const;
 
   const Environment& environment_;
   const Clock& clock_;

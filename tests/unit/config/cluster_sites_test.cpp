@@ -40,6 +40,13 @@ TEST_F(ClusterSitesTest, RouterSendsOnlyToItsSite) {
   EXPECT_FALSE(cluster.routers[0].sends_to(cluster.get_node("tracker-3")));
 }
 
+TEST_F(ClusterSitesTest, EachSiteGetsAVoter) {
+  cluster = make_loopback_cluster(6, 1, 7400);
+  for (NodeConfig& node : cluster.nodes) node.site = std::to_string(node.id / 2);
+  assign_voters(cluster);
+  for (const NodeConfig& node : cluster.nodes) EXPECT_EQ(node.is_voter, node.id < 6 && node.id % 2 == 0) << node.name;
+}
+
 TEST_F(ClusterSitesTest, NameIgnoresLetterCaseAndSpaces) {
   EXPECT_EQ(parse_site_name(" FRA-1 "), "fra-1");
   EXPECT_THAT([] { parse_site_name("a b"); }, ThrowsMessage<Error>(HasSubstr("site name \"a b\" must be")));

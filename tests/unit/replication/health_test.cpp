@@ -270,7 +270,7 @@ TEST_F(HealthTest, NoQuorumIsReportedWhileTooFewFiltersPermitInserts) {
   EXPECT_FALSE(site.get_node(5).get_status().has_tracker_quorum);
 }
 
-TEST_F(HealthTest, InsertsWaitWhileARouterThatTheTrackersHearMayUseOnlyACutOffFilter) {
+TEST_F(HealthTest, InsertsWaitWhileADeclaredRouterMayUseOnlyACutOffFilter) {
   const auto set_sessions = [this](NodeId id, RouterSet routers) {
     cluster.get_node(id).routing = {
         .listed_routers = 0b11, .ready_routers = routers, .usable_routers = routers, .may_have_stale_session = false};
@@ -282,6 +282,10 @@ TEST_F(HealthTest, InsertsWaitWhileARouterThatTheTrackersHearMayUseOnlyACutOffFi
   EXPECT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 0);
 
   for (const NodeId tracker : {0, 1, 2}) set_sessions(tracker, 0b01);
+  cluster.run_for(4s);
+  EXPECT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 0) << "only the cut-off filter may reach the router";
+
+  cluster.get_node(kOtherFilter).routing.retired_routers = 0b10;
   cluster.run_for(1s);
   EXPECT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
 }

@@ -57,6 +57,7 @@ void TestNode::send(NodeId target, Channel channel, SharedBytes message) {
         std::max(send_time, arrival_time) +
         Duration(1s) * std::ssize(*message) / static_cast<int64_t>(node.received_bytes_per_second);
   }
+  if (cluster_.get_extra_delay) send_time += cluster_.get_extra_delay(id_, target);
   node.deliveries_.emplace(send_time + send_delay + cluster_.link_delay,
                            [&node, source = id_, channel, message = std::move(message)](Instant now) {
                              node.replica.on_message(source, channel, *message, now);

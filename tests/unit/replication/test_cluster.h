@@ -130,6 +130,8 @@ class TestCluster {
   std::map<RequestId, RequestResult> results;
   Instant now{1h};
   Duration link_delay{};
+  /// If set, it is added to `link_delay`.
+  std::function<Duration(NodeId source, NodeId target)> get_extra_delay;
   std::set<std::pair<NodeId, NodeId>> cut_links;
   bool keeps_images = true;
   std::mt19937_64 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): runs must repeat

@@ -61,12 +61,17 @@ TEST(Campaign, SeedsWithTwoRoutersAndRestoresHaveNoViolation) {
   EXPECT_LT(result.invalid_run_count, 100);
 }
 
-// Expected to fail: a known issue of the README.
 TEST(Campaign, InsertsWaitForASecondRouterThatUsesOnlyACutOffFilter) {
   const Scenario scenario = extend_scenario(generate_scenario(3517), true);
   const Findings findings = Simulation(scenario).run_scenario().findings;
   EXPECT_FALSE(has_violation(findings)) << format_scenario(scenario);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(findings.contains(Finding::kKnownIssueHiddenRouter)), "HiddenRouter");
+}
+
+TEST(Campaign, SitesKeepThePromises) {
+  const CampaignResult result = run_campaign(
+      {.seed_count = 60, .thread_count = std::max(1U, std::thread::hardware_concurrency()), .has_sites = true});
+  EXPECT_EQ(result.violating_run_count, 0) << format_campaign(result);
+  EXPECT_LT(result.invalid_run_count, 30);
 }
 
 TEST(Campaign, OutdatedVolumeThatReturnsFirstLosesNoSessionAcrossRestarts) {
