@@ -160,6 +160,8 @@ void Node::start_parts() {
                      replication::Routing routing = read_routing(bfd_, state_, input_monitor_.get_link_mtu());
                      if (const auto retired = drain_controller_.get_retired_routers(); retired != 0)
                        routing.retired_routers = retired;
+                     if (const auto routers = router_probe_.get_answering_routers(); routers != 0)
+                       routing.routers_with_other_filter = routers;
                      routing.router_ids = router_ids;
                      return routing;
                    }});

@@ -13,6 +13,7 @@
 #include "node/drain_controller.h"
 #include "node/evidence/prefix_traffic.h"
 #include "node/feeds/feed_updater.h"
+#include "node/router_probe.h"
 #include "node/soft_state/soft_state_channel.h"
 #include "node/stop_request.h"
 
@@ -79,6 +80,7 @@ class Node final : public AdminApi {
   std::unique_ptr<PacketPlane> plane_;
   InputMonitor input_monitor_;
   OutputMonitor output_monitor_;
+  RouterProbe router_probe_{state_.get_cluster(), state_.get_node(), state_.get_workers()};
   BfdTransport bfd_;
   SoftStateChannel soft_state_;
   DrainController drain_controller_;

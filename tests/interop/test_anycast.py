@@ -17,8 +17,8 @@ NEIGHBOUR_CONFIGURATION = """
       local 203.0.113.7 as 64511;
       neighbor 203.0.113.1 as 64496;
       passive;
-      ipv4 { import all; };
-      ipv6 { import all; };
+      ipv4 { import all; export none; };
+      ipv6 { import all; export none; };
     }"""
 
 

@@ -143,8 +143,10 @@ bool UpstreamSelector::must_await_local_donor(NodeId donor, Instant start_time) 
   const NodeId local_id = peers_.get_local_id();
   if (sites.is_local(donor) || peers_.is_voter(local_id) || !sites.is_anycast()) return false;
   // Without a ready filter at any site, the routers may use this one.
-  const std::optional<NodeId> primary = view_.find_primary();
-  if (!primary || peers_.get_peer(*primary).site.ready_filter_count == 0) return false;
+  const auto hears_ready_filter = [this](NodeId voter) {
+    return peers_.is_reachable(voter) && peers_.get_peer(voter).site.ready_filter_count != 0;
+  };
+  if (std::ranges::none_of(peers_.get_voters(), hears_ready_filter)) return false;
   return std::ranges::any_of(peers_.get_roster().nodes, [&](const RosterEntry& node) {
     const bool loads_first = node.kind == NodeKind::kVoter ||
                              (node.kind != NodeKind::kFilter && (peers_.is_filter(local_id) || node.id < local_id));

@@ -50,7 +50,11 @@ bool CatchUpGate::is_serving_filter(NodeId node) const {
 
 bool CatchUpGate::is_replacement(NodeId node) const {
   const std::optional<Routing>& routing = peers_.get_peer(node).summary.routing;
-  return is_serving_filter(node) && (!routing || (local_.routing.usable_routers & ~routing->usable_routers) == 0);
+  if (!is_serving_filter(node)) return false;
+  if (!routing) return true;
+  // Without a filter, this site's routers end their announcement, and its traffic moves to the other site.
+  if (!peers_.get_sites().is_local(node)) return routing->usable_routers != 0;
+  return (local_.routing.usable_routers & ~routing->usable_routers) == 0;
 }
 
 /// A holder may be the only filter in use, so this one must return before BFD detects the holder's failure. A silence
@@ -96,6 +100,11 @@ bool CatchUpGate::is_unused() const {
   return local_.summary.health == Health::kDown || (routing.listed_routers != 0 && routing.usable_routers == 0);
 }
 
+bool CatchUpGate::is_replaced_at_every_router() const {
+  const RouterSet answering_routers = local_.routing.routers_with_other_filter.value_or(0);
+  return answering_routers != 0 && (local_.routing.usable_routers & ~answering_routers) == 0;
+}
+
 bool CatchUpGate::has_unserved_router() const {
   const NodeSet used_filters = peers_.find_other_used_filters();
   RouterSet live_routers = 0;
@@ -103,7 +112,9 @@ bool CatchUpGate::has_unserved_router() const {
     const std::optional<Routing>& routing = peers_.get_peer(voter).summary.routing;
     if (peers_.is_answering(voter) && routing) live_routers |= routing->usable_routers;
   }
-  return used_filters.none() || (past_routers_ & live_routers & ~peers_.find_served_routers(used_filters)) != 0;
+  const RouterSet answering_routers = local_.routing.routers_with_other_filter.value_or(0);
+  return (used_filters.none() && answering_routers == 0) ||
+         (past_routers_ & live_routers & ~answering_routers & ~peers_.find_served_routers(used_filters)) != 0;
 }
 
 /// Filters that return together get time to catch up, so that the best one comes into use first. One that needs a
@@ -144,7 +155,7 @@ void CatchUpGate::update_gate() {
     is_open_ = true;
     // Each change publishes a lease, so the time advances in steps.
     if (clock_.has_elapsed(caught_up_time_, kDiscoveryTime + kPollInterval)) caught_up_time_ = now - kDiscoveryTime;
-  } else if (has_better_holder || must_withdraw() || is_unused()) {
+  } else if (has_better_holder || must_withdraw() || is_unused() || (is_behind && is_replaced_at_every_router())) {
     is_open_ = false;
   }
 }

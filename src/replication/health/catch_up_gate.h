@@ -26,6 +26,9 @@ class CatchUpGate {
   void update_gate();
 
   [[nodiscard]] bool is_open() const { return is_open_; }
+  /// Returns true while a filter that has been in use stays out because it is behind, or has returned
+  /// only because it knows of no other.
+  [[nodiscard]] bool is_displaced() const { return open_time_ != kNever && (!is_open_ || is_last_filter_); }
   /// Returns an instant at which no reachable peer had a session or a rule set that this node lacks, or at which no
   /// filter could replace it.
   [[nodiscard]] Instant get_caught_up_time() const { return caught_up_time_; }
@@ -44,13 +47,14 @@ class CatchUpGate {
   [[nodiscard]] bool has_sessions(const Target& target) const;
   [[nodiscard]] bool has_reached(const Target& target) const;
   [[nodiscard]] bool is_serving_filter(NodeId node) const;
-  /// Returns true if `node` is a serving filter that every router of this one can use.
+  /// Returns true if `node` is a serving filter that can take the traffic of every router of this one.
   [[nodiscard]] bool is_replacement(NodeId node) const;
   void record_silent_holders();
   /// Returns the replacements that have all the sessions and rules of this node, and extra sessions that it lacks.
   [[nodiscard]] NodeSet find_better_holders() const;
   [[nodiscard]] bool must_withdraw() const;
   [[nodiscard]] bool is_unused() const;
+  [[nodiscard]] bool is_replaced_at_every_router() const;
   /// Returns true if no other filter is used at all, or by one of `past_routers_` that has a session with a voter.
   [[nodiscard]] bool has_unserved_router() const;
   [[nodiscard]] Duration choose_return_delay() const;

@@ -125,6 +125,7 @@ void HealthMonitor::update_health() {
 void HealthMonitor::update_service(Lease& lease, bool is_ready) {
   const bool is_filter = peers_.is_filter(peers_.get_local_id());
   const bool may_serve = is_ready || !is_filter || (gate_.is_open() && local_.summary.running_rule_version != 0);
+  lease.is_displaced = is_filter && !is_ready && gate_.is_displaced();
   if (is_filter && !is_ready) lease.caught_up_time = gate_.get_caught_up_time();
   if (local_.routing.may_have_stale_session) stale_session_time_ = clock_.get_now();
   // Routers may still take a process that has just started for its ready predecessor, so it is not degraded that early.

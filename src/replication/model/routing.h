@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "replication/model/version_3_field.h"
 
 namespace seawall::replication {
 
@@ -27,6 +28,8 @@ struct Routing {
   std::vector<uint64_t> router_ids;
   /// Of the interface toward the routers, up to what tunnel packets need. Zero if unknown.
   uint16_t link_mtu = 0;
+  /// While Lease::is_displaced: the routers that have just forwarded this filter's query to another filter in use.
+  Version3Field<RouterSet> routers_with_other_filter;
 
   [[nodiscard]] bool is_ready_at_every_router() const { return listed_routers != 0 && ready_routers == listed_routers; }
   bool operator==(const Routing&) const = default;

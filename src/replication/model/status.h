@@ -53,6 +53,8 @@ struct Lease {
   bool is_swapping_rules = false;
   /// The tracker gets no mirror traffic while others do. Routers must see it as degraded; it keeps its other duties.
   bool is_mirror_silent = false;
+  /// The filter stays out of use for being behind. It needs Routing::routers_with_other_filter.
+  bool is_displaced = false;
 
   [[nodiscard]] Health get_health(Instant now) const {
     if (!is_serving) return Health::kDown;

@@ -10,6 +10,10 @@ template <typename T>
 class Version3Field : public std::optional<T> {
  public:
   using std::optional<T>::optional;
+
+  friend bool operator==(const Version3Field& left, const Version3Field& right) {
+    return static_cast<const std::optional<T>&>(left) == static_cast<const std::optional<T>&>(right);
+  }
 };
 
 }  // namespace seawall::replication

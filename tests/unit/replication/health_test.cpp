@@ -232,15 +232,29 @@ TEST_F(HealthTest, DisplacedFilterReturnsWhenTheOtherFilterLosesOneOfTwoRouters)
   EXPECT_TRUE(cluster.run_until([&] { return !filter.lease.is_serving; }, 200ms));
 }
 
-/// A known issue of the README.
 TEST_F(DisplacedFilterTest, StaysOutWhileTheRouterUsesACutOffFilter) {
   cut_off_node(kOtherFilter);
-  const bool has_returned = cluster.run_until([&] { return filter.lease.is_serving; }, 1s);
+  const auto is_serving_after_query = [&] {
+    const bool is_answered = filter.lease.is_displaced && cluster.nodes.contains(kOtherFilter) &&
+                             cluster.get_node(kOtherFilter).lease.is_serving;
+    filter.routing.routers_with_other_filter = is_answered ? 1 : 0;
+    return filter.lease.is_serving;
+  };
+  EXPECT_FALSE(cluster.run_until(is_serving_after_query, 1s));
   EXPECT_TRUE(cluster.get_node(kOtherFilter).lease.is_serving);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_returned), "has_returned");
+  cluster.kill_node(kOtherFilter);
+  EXPECT_TRUE(cluster.run_until(is_serving_after_query, kPollInterval));
 }
 
-/// Bounds that issue: this filter gets the same messages as when the other one dies.
+TEST_F(DisplacedFilterTest, WithdrawsAgainOnceTheRouterUsesACutOffFilter) {
+  cut_off_node(kOtherFilter);
+  expect_return_within(kPeerTimeout + 2 * kPollInterval);
+  ASSERT_TRUE(filter.lease.is_displaced);
+  filter.routing.routers_with_other_filter = 1;
+  EXPECT_TRUE(cluster.run_until([&] { return !filter.lease.is_serving; }, kPollInterval));
+}
+
+/// A router that forwards no query gives this filter the same inputs as when the other one dies.
 TEST_F(DisplacedFilterTest, ReturnsBesideACutOffFilterAndWithdrawsOnceItHearsIt) {
   cut_off_node(kOtherFilter);
   expect_return_within(kPeerTimeout + 2 * kPollInterval);

@@ -129,14 +129,16 @@ TEST_F(SitesTest, CutOffSiteEndsItsReadinessAndStopsNoSessionElsewhere) {
 
 TEST_F(SitesTest, SessionsExpireWhileASiteIsDead) {
   submit_sessions(0, 1);
-  ASSERT_TRUE(cluster.run_until([this] { return count_sessions(kFirstFilter) == 1; }));
+  cluster.run_for(250ms);
+  for (NodeId id = 0; id < kNodeCount; ++id) ASSERT_EQ(count_sessions(id), 1);
   kill_site(1);
   EXPECT_TRUE(cluster.run_until([this] { return count_sessions(0) == 0; }, 35s));
 }
 
 TEST_F(SitesTest, NothingExpiresWhileAnAnnouncedSiteMayUseALostTracker) {
   submit_sessions(0, 1);
-  ASSERT_TRUE(cluster.run_until([this] { return count_sessions(kFirstFilter) == 1; }));
+  cluster.run_for(250ms);
+  for (NodeId id = 0; id < kNodeCount; ++id) ASSERT_EQ(count_sessions(id), 1);
   const size_t site = (get_primary_site() + 1) % kSiteCount;
   cluster.kill_node(site);
   cluster.kill_node(kSiteCount + site);
