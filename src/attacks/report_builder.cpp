@@ -1,5 +1,6 @@
 #include "attacks/report_builder.h"
 
+#include <absl/container/inlined_vector.h>
 #include <fmt/core.h>
 
 #include "attacks/prefix_namer.h"
@@ -61,7 +62,8 @@ bool is_refused_flow(const PacketSample& sample) {
 
 /// The samples of one target, each with the packets per second that it stands for.
 struct SampleGroup {
-  std::vector<std::pair<const PacketSample*, double>> samples;
+  /// A carpet flood has thousands of targets with one or two samples each.
+  absl::InlinedVector<std::pair<const PacketSample*, double>, 2> samples;
   /// Stopped packets count more, so that a small attack ranks above the joins of a busy service.
   double priority = 0;
 
@@ -79,6 +81,7 @@ Breakdown break_down(const SampleGroup& group, size_t sample_count_min, GetKey g
     size_t sample_count = 0;
   };
   absl::flat_hash_map<std::decay_t<std::invoke_result_t<GetKey, const PacketSample&>>, Row> rows;
+  if (sample_count_min > 1) rows.reserve(group.samples.size());  // Only keys that may be random have a minimum.
   for (const auto& [sample, rate] : group.samples) {
     Row& row = rows[std::invoke(get_key, *sample)];
     row = {row.rate + rate, row.sample_count + 1};
@@ -152,6 +155,7 @@ TrafficReport build_traffic_report(std::span<const SampleWindow> windows, const 
   absl::flat_hash_map<ServiceKey, SampleGroup> services;
   absl::flat_hash_map<std::string, SampleGroup> prefixes;
   for (const SampleWindow& window : windows) {
+    services.reserve(services.size() + window.samples.size() / 2);
     const double seconds = std::chrono::duration<double>(window.duration).count();
     for (const PacketSample& sample : window.samples) {
       const std::string& prefix = prefix_namer.find_name(sample.destination);
