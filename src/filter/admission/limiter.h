@@ -117,7 +117,7 @@ class Limiter {
  private:
   static constexpr BucketTime kBaseTolerance = kBucketSecond * 3 / 10;
   /// From this debt of a server's total, less two tokens per service, its flooded services have no burst left.
-  static constexpr BucketTime kSharedBurstDebt = kBucketSecond * 9 / 10;
+  static constexpr BucketTime kSharedBurstDebt = kBucketSecond * 8 / 10;
   static constexpr BucketTime kLevelStepMin = kBucketSecond / 80;
   static constexpr int kLevelsPerRank = Priority::kSublevelMax + 1;
   static constexpr int kReserveLevel = 5 * kLevelsPerRank + 1;
