@@ -67,7 +67,10 @@ std::vector<Event> AttackDetector::add_measurement(const Measurement& measuremen
   for (const auto& [prefix, traffic] : measurement.report.prefixes) attacked_services[prefix];
   const auto get_rate = [](const ServiceTraffic& service) { return service.traffic.packets; };
   for (const auto* service : select_largest(measurement.report.services, SIZE_MAX, get_rate)) {
-    if (compute_hostile_rate(service->first, service->second.traffic, measurement) < kServiceThreshold) continue;
+    const Traffic& traffic = service->second.traffic;
+    if (compute_hostile_rate(service->first, traffic, measurement) < kServiceThreshold &&
+        traffic.blocked_sources.empty())
+      continue;
     attacked_services[service->second.prefix].push_back(service);
   }
   for (const auto& [prefix, services] : attacked_services) examine_prefix(prefix, services, measurement);

@@ -22,7 +22,8 @@ struct Measurement {
 /// Starts, updates and ends the events of an EventLog.
 ///
 /// A target is attacked while its hostile packets exceed a threshold. Hostile are those that are stopped, or would be
-/// in enforce mode, and admitted ones far beyond what its new sessions explain. An attack on many services of a prefix,
+/// in enforce mode, and admitted ones far beyond what its new sessions explain. A service is also attacked while a
+/// blocked source keeps trying. An attack on many services of a prefix,
 /// or one that is spread too thinly for any of them, is one event of the prefix.
 class AttackDetector {
  public:

@@ -125,6 +125,7 @@ json describe_event(const Event& event) {
                    {"vectors", describe_vectors(totals)},
                    {"top_sources", describe_breakdown(totals.sources, totals.packets, kAddressShareMin)},
                    {"top_destinations", describe_breakdown(totals.destinations, totals.packets, kAddressShareMin)},
+                   {"blocked_sources", describe_breakdown(totals.blocked_sources, totals.packets)},
                    {"stop_reasons", describe_breakdown(totals.stop_reasons, totals.packets)},
                    {"joins",
                     {{"admitted_flows", std::llround(totals.admitted_flows)},
@@ -144,10 +145,13 @@ json describe_events(const std::vector<Event>& events) {
 std::string summarize_event(const Event& event) {
   std::vector<std::string> vectors;
   for (const json& vector : describe_vectors(event.totals)) vectors.push_back(vector.at("name"));
-  return fmt::format("attack {} on {} {}: {}, peak {} packets/s and {} bit/s, {:.0f}% stopped", event.id, event.target,
-                     event.is_active() ? "started" : "ended", fmt::join(vectors, " + "),
+  std::string blocked;
+  for (const auto* row : select_largest(event.totals.blocked_sources, 3))
+    blocked += (blocked.empty() ? "; blocked " : ", ") + row->first;
+  return fmt::format("attack {} on {} {}: {}, peak {} packets/s and {} bit/s, {:.0f}% stopped{}", event.id,
+                     event.target, event.is_active() ? "started" : "ended", fmt::join(vectors, " + "),
                      format_quantity(event.peak_packets_per_second), format_quantity(event.peak_bits_per_second),
-                     100 * event.totals.stopped_packets / std::max(event.totals.packets, 1.0));
+                     100 * event.totals.stopped_packets / std::max(event.totals.packets, 1.0), blocked);
 }
 
 std::string format_quantity(double value) {

@@ -6,6 +6,7 @@
 #include "attacks/prefix_namer.h"
 #include "attacks/service_key.h"
 #include "rules/formats/syntax.h"
+#include "rules/lookup/source_limits.h"
 
 namespace seawall::attacks {
 namespace {
@@ -32,6 +33,7 @@ constexpr auto kReflectionVectors = std::to_array<std::pair<uint16_t, std::strin
 std::string_view classify_vector(const PacketSample& sample) {
   if (sample.content == PacketSample::Content::kMalformed) return "malformed";
   if (sample.fragment == Fragment::kLater) return "fragment_flood";
+  if (sample.reason == Reason::kSourceBlocked) return "connection_flood";
   if (sample.reason == Reason::kSessionCap) return "session_flood";
   if (sample.content == PacketSample::Content::kQuery) return "query_flood";
   if (sample.protocol == kProtocolUdp) {
@@ -53,8 +55,8 @@ std::string_view classify_vector(const PacketSample& sample) {
 
 bool is_refused_flow(const PacketSample& sample) {
   using enum Reason;
-  constexpr std::array kRefusals{kChallenged, kInvalidFirstPacket, kPrerequisite, kSourceAllowance,
-                                 kFlowBudget, kSiteBudget,         kOverload};
+  constexpr std::array kRefusals{kChallenged, kInvalidFirstPacket, kPrerequisite,  kSourceAllowance,   kFlowBudget,
+                                 kSiteBudget, kOverload,           kSourceBlocked, kSourceConnections, kSourceBurst};
   const bool may_start_flow =
       (sample.tcp_flags & (kTcpSyn | kTcpAck)) == kTcpSyn || (sample.protocol == kProtocolUdp && sample.has_ports());
   return may_start_flow && !sample.is_observed && std::ranges::count(kRefusals, sample.reason) > 0;
@@ -122,6 +124,11 @@ class TrafficSummarizer {
     traffic.destinations = break_down(group, kAddressSampleCountMin, get_destination, format_destination);
     traffic.stop_reasons =
         break_down(group, 1, get_decision, [this](const Decision& decision) { return format_stop_reason(decision); });
+    SampleGroup blocked;
+    std::ranges::copy_if(group.samples, std::back_inserter(blocked.samples),
+                         [](const auto& entry) { return entry.first->reason == Reason::kSourceBlocked; });
+    traffic.blocked_sources = break_down(
+        blocked, 1, [](const PacketSample& sample) { return rules::to_source(sample.source); }, rules::format_source);
     return traffic;
   }
 

@@ -20,6 +20,7 @@ constexpr auto kBreakdowns = std::to_array<std::pair<const char*, Breakdown Traf
     {"sources", &Traffic::sources},
     {"destinations", &Traffic::destinations},
     {"stop_reasons", &Traffic::stop_reasons},
+    {"blocked_sources", &Traffic::blocked_sources},
 });
 
 }  // namespace
@@ -58,7 +59,10 @@ void to_json(nlohmann::json& encoded, const Traffic& traffic) {
 
 void from_json(const nlohmann::json& encoded, Traffic& traffic) {
   for (const auto& [name, member] : kAmounts) traffic.*member = encoded.value(name, 0.0);
-  for (const auto& [name, member] : kBreakdowns) encoded.at(name).get_to(traffic.*member);
+  for (const auto& [name, member] : kBreakdowns) {
+    // Builds before 0.2.0 block no source.
+    if (member != &Traffic::blocked_sources || encoded.contains(name)) encoded.at(name).get_to(traffic.*member);
+  }
 }
 
 }  // namespace seawall::attacks

@@ -43,6 +43,7 @@ struct Traffic {
   Breakdown sources;
   Breakdown destinations;
   Breakdown stop_reasons;
+  Breakdown blocked_sources;  ///< Those that exceeded their rate of new flows. They are not spoofed.
 
   /// Adds `factor` times `other`.
   void add_traffic(const Traffic& other, double factor = 1);

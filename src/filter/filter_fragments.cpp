@@ -134,8 +134,12 @@ Verdict Filter::charge_group(const FragmentGroup& group, const BatchContext& con
   // The first fragment may have taken the last token, so the others may incur more debt.
   const uint32_t sharer_count = limit->scope == rules::RateScope::kSite ? context.filters_in_use : 1;
   const BucketTime cost = compute_cost(limit->packets_per_second, sharer_count, group.later_fragment_count);
-  TokenBucket& budget = state_.rule_budgets[context.rules->get_budget_index(rule_index)];
-  const bool is_within_limit = budget.try_take(to_bucket_time(context.now), cost, kBucketSecond * 3 / 4);
+  const uint32_t index = context.rules->get_budget_index(rule_index);
+  const bool is_within_limit =
+      limit->scope == rules::RateScope::kSource
+          ? state_.source_gate.try_take_tokens(packet.source, index, limit->packets_per_second, context.now,
+                                               group.later_fragment_count, std::chrono::milliseconds(750))
+          : state_.rule_budgets[index].try_take(to_bucket_time(context.now), cost, kBucketSecond * 3 / 4);
   return is_within_limit ? first.verdict : Verdict{.reason = Reason::kRateLimit, .rule_index = rule_index};
 }
 

@@ -190,9 +190,15 @@ inline bool Filter::apply_rule(const Packet& packet, uint32_t rule_index, const 
   const rules::RuleSet& rules = *context.rules;
   const rules::Rule& rule = rules.get_rules()[rule_index];
   rule_counters_.count_match(rule_index);
-  if (rule.rate_limit &&
-      !limiter_.try_take(state_.rule_budgets[rules.get_budget_index(rule_index)], rule.rate_limit->packets_per_second,
-                         rule.rate_limit->scope == rules::RateScope::kSite ? context.filters_in_use : 1)) {
+  const auto try_take_token = [&](const rules::RateLimit& limit) {
+    const uint32_t index = rules.get_budget_index(rule_index);
+    if (limit.scope == rules::RateScope::kSource) {
+      return state_.source_gate.try_take_tokens(packet.source, index, limit.packets_per_second, context.now);
+    }
+    return limiter_.try_take(state_.rule_budgets[index], limit.packets_per_second,
+                             limit.scope == rules::RateScope::kSite ? context.filters_in_use : 1);
+  };
+  if (rule.rate_limit && !try_take_token(*rule.rate_limit)) {
     verdict = make_rule_verdict(Reason::kRateLimit, rule_index);
     return true;
   }

@@ -12,6 +12,7 @@
 #include "filter/admission/flow_cache.h"
 #include "filter/admission/join_credit_table.h"
 #include "filter/admission/pair_cache.h"
+#include "filter/admission/source_gate.h"
 #include "filter/admission/traffic_class.h"
 #include "filter/fragments/fragment_buffer.h"
 #include "filter/limits/rate_meter.h"
@@ -96,6 +97,7 @@ struct SharedState {
     budgets.prefault_memory();
     join_credits.prefault_memory();
     allowances.prefault_memory();
+    source_gate.prefault_memory();
     site_limits.prefault_memory();
     rate_meter.prefault_memory();
     unused_answers.prefault_memory();
@@ -120,6 +122,7 @@ struct SharedState {
   BudgetTable budgets;
   JoinCreditTable join_credits;
   AllowanceTable allowances;
+  SourceGate source_gate{flow_hash};
   HugeArray<TokenBucket> rule_budgets{rules::kRuleCountMax};
   SiteLimitTable site_limits;
   RateMeter rate_meter;

@@ -252,7 +252,7 @@ class TrackerPlane final : public PacketPlane, private SessionListener {
   const NodeConfig& node_;
   PortGroup ports_;
   HistoryRecorder history_;
-  TrackerSoftState soft_state_;
+  TrackerSoftState soft_state_{node_.id, context_.get_table()};
   std::vector<std::unique_ptr<TrackerWorker>> workers_;
   std::optional<TimeoutClassUpdater> class_updater_;
   std::jthread class_thread_;

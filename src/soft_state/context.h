@@ -27,6 +27,7 @@ struct Context {
   NodeSet other_filters;
   NodeSet other_trackers;
   NodeSet used_filters = ~NodeSet();  ///< Those that routers may be using.
+  NodeSet usable_trackers;
   uint32_t filters_in_use = 1;
   uint32_t usable_tracker_count = 1;
   bool is_serving = false;  ///< False while the node is starting or draining.

@@ -16,18 +16,26 @@ constexpr int kLimitUnitShift = 62;
 constexpr unsigned kLastFragmentFlag = 1;
 constexpr unsigned kReleaseFlag = 2;
 
+/// `flags` may have the bits of kKindMask and of the rank.
+void encode_key(const SessionKey& key, unsigned flags, ByteWriter& writer) {
+  writer.write(static_cast<uint8_t>(flags | (key.transport == Transport::kTcp ? kTcpFlag : 0) |
+                                    (key.is_ipv4() ? kIpv4Flag : 0)));
+  if (key.is_ipv4()) {
+    writer.write(std::array{key.remote.to_ipv4(), key.server.to_ipv4()});
+  } else {
+    writer.write(std::array{key.remote, key.server});
+  }
+  writer.write(std::array{key.remote_port, key.server_port});
+}
+
 void encode_body(const HintList& list, ByteWriter& writer) {
   for (const auto& [key, kind, rank] : list.hints) {
-    writer.write(static_cast<uint8_t>(static_cast<unsigned>(kind) | (rank & kRankMask) << kRankShift |
-                                      (key.transport == Transport::kTcp ? kTcpFlag : 0) |
-                                      (key.is_ipv4() ? kIpv4Flag : 0)));
-    if (key.is_ipv4()) {
-      writer.write(std::array{key.remote.to_ipv4(), key.server.to_ipv4()});
-    } else {
-      writer.write(std::array{key.remote, key.server});
-    }
-    writer.write(std::array{key.remote_port, key.server_port});
+    encode_key(key, static_cast<unsigned>(kind) | (rank & kRankMask) << kRankShift, writer);
   }
+}
+
+void encode_body(const SourceReport& report, ByteWriter& writer) {
+  for (const auto& [key, event] : report.notices) encode_key(key, static_cast<unsigned>(event), writer);
 }
 
 void encode_body(const RouteChange& request, ByteWriter& writer) {
@@ -90,10 +98,7 @@ ProbeReply decode_probe_reply(ByteReader& reader) {
   return {key, {payload.begin(), payload.end()}, age_milliseconds};
 }
 
-Hint decode_hint(ByteReader& reader) {
-  const unsigned flags = reader.read<uint8_t>();
-  const auto kind = static_cast<HintKind>(flags & kKindMask);
-  if (kind > HintKind::kFirstFragment) throw DecodeError("the hint kind {} is unknown", flags & kKindMask);
+SessionKey decode_key(unsigned flags, ByteReader& reader) {
   const auto read_address = [&] {
     return (flags & kIpv4Flag) != 0 ? Address::from_ipv4(reader.read<uint32_t>()) : reader.read<Address>();
   };
@@ -101,7 +106,22 @@ Hint decode_hint(ByteReader& reader) {
   const SessionKey key{read_address(), read_address(), reader.read<uint16_t>(), reader.read<uint16_t>(),
                        (flags & kTcpFlag) != 0 ? Transport::kTcp : Transport::kUdp};
   if (key.remote.is_ipv4() != key.server.is_ipv4()) throw DecodeError("a hint has an IPv4 and an IPv6 address");
-  return {key, kind, static_cast<uint8_t>(flags >> kRankShift & kRankMask)};
+  return key;
+}
+
+Hint decode_hint(ByteReader& reader) {
+  const unsigned flags = reader.read<uint8_t>();
+  const auto kind = static_cast<HintKind>(flags & kKindMask);
+  if (kind > HintKind::kFirstFragment) throw DecodeError("the hint kind {} is unknown", flags & kKindMask);
+  return {decode_key(flags, reader), kind, static_cast<uint8_t>(flags >> kRankShift & kRankMask)};
+}
+
+SourceNotice decode_source_notice(ByteReader& reader) {
+  const unsigned flags = reader.read<uint8_t>();
+  const unsigned event = flags & ~(kTcpFlag | kIpv4Flag);
+  if (event > static_cast<unsigned>(SourceEvent::kAtConnectionLimit))
+    throw DecodeError("the source event {} is unknown", event);
+  return {decode_key(flags, reader), static_cast<SourceEvent>(event)};
 }
 
 Message decode_body(uint8_t type, ByteReader& reader) {
@@ -150,6 +170,11 @@ Message decode_body(uint8_t type, ByteReader& reader) {
       ProbeReplyList list;
       while (reader.get_remaining_size() > 0) list.replies.push_back(decode_probe_reply(reader));
       return list;
+    }
+    case 9: {
+      SourceReport report;
+      while (reader.get_remaining_size() > 0) report.notices.push_back(decode_source_notice(reader));
+      return report;
     }
     default:
       throw DecodeError("the soft-state message type {} is unknown", type);

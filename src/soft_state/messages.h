@@ -9,6 +9,7 @@
 #include "packet/fragment.h"
 #include "session/hint.h"
 #include "session/query_probe.h"
+#include "session/source_notice.h"
 
 // Soft state is what nodes tell each other outside the log: losing any of it costs no session. docs/formats.md gives
 // the encoding.
@@ -122,9 +123,15 @@ struct ProbeReplyList {
   bool operator==(const ProbeReplyList&) const = default;
 };
 
+struct SourceReport {
+  std::vector<SourceNotice> notices;
+
+  bool operator==(const SourceReport&) const = default;
+};
+
 /// The index of an alternative is its type on the wire.
 using Message = std::variant<HintList, RouteChange, RouteChangeReply, LimitUsageReport, FlowUsageReport, FragmentReport,
-                             ReplacementQuery, ReplacementOffer, ProbeReplyList>;
+                             ReplacementQuery, ReplacementOffer, ProbeReplyList, SourceReport>;
 
 Bytes encode_message(const Message& message);
 /// Throws DecodeError on malformed input or an unknown type.

@@ -10,6 +10,12 @@ Counter get_proof_counter(Proof proof) {
                  static_cast<int>(Proof::kExchange));
 }
 
+/// Returns whether `proof` completes a handshake that no spoofed packets can. Anyone can add a companion flow.
+bool is_new_proved_flow(Proof proof, const FlowEvidence& evidence) {
+  return !evidence.is_confirmed() &&
+         (proof == Proof::kEcho || proof == Proof::kVerdict || (proof == Proof::kTcp && evidence.has_tcp_handshake()));
+}
+
 }  // namespace
 
 ConfirmerOptions ConfirmerOptions::for_worker(size_t max_sessions, size_t worker_count, const HashKey& hash_key) {
@@ -29,6 +35,7 @@ Confirmer::Confirmer(const ConfirmerOptions& options, const SessionTable& table,
 void Confirmer::add_summaries(std::span<const FlowSummary> summaries, const rules::RuleSet& rules, Instant now,
                               bool is_late, std::vector<Confirmation>& confirmations) {
   active_flows_.clear();
+  source_notices_.clear();
   const auto add_summary = [&](const FlowSummary& summary, FlowEvidence& evidence, uint32_t silence) {
     initiators_.add_summary(summary, evidence, silence, {rules, now, is_late});
     if (const uint32_t packet_rate = evidence.check_active_flow(summary); packet_rate != 0) {
@@ -37,6 +44,7 @@ void Confirmer::add_summaries(std::span<const FlowSummary> summaries, const rule
     evidence.add_summary(summary, is_late);
     const Proof proof = find_proof(summary, evidence, now);
     if (proof == Proof::kNone) return;
+    if (is_new_proved_flow(proof, evidence)) source_notices_.add_notice({summary.key, SourceEvent::kFlowProved}, rules);
     if (auto confirmation = confirm_flow(summary, proof, evidence, rules, now)) {
       evidence.record_confirmation(proof);
       confirmation->is_late = is_late;

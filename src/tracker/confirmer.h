@@ -10,6 +10,7 @@
 #include "tracker/counters.h"
 #include "tracker/flow_cache.h"
 #include "tracker/initiator_detector.h"
+#include "tracker/source_notice_collector.h"
 
 namespace seawall::tracker {
 
@@ -47,6 +48,8 @@ class Confirmer {
                      std::vector<Confirmation>& confirmations);
   /// Returns the flows of the last add_summaries that were confirmed earlier and still have no session.
   std::span<const ActiveFlowReport> get_active_flows() const { return active_flows_; }
+  /// Holds the flows of the last add_summaries that have just proved their address.
+  const SourceNoticeCollector& get_source_notices() const { return source_notices_; }
   /// See InitiatorDetector.
   std::span<const SessionKey> take_requests(Instant read_time) { return initiators_.take_requests(flows_, read_time); }
   std::optional<Instant> find_next_request_time() const { return initiators_.find_next_request_time(); }
@@ -71,6 +74,7 @@ class Confirmer {
   CompanionTable companions_;
   bool are_companions_pending_ = false;
   std::vector<ActiveFlowReport> active_flows_;
+  SourceNoticeCollector source_notices_;
   Duration adoption_interval_;
   Instant next_adoption_ = Instant::min();
 };

@@ -34,6 +34,7 @@ std::span<FlowSummary> MirrorIntake::process_datagrams(std::span<const ByteView>
                                                        ObserverMode mode, SummaryShedder* shedder) {
   SEAWALL_ASSERT(datagrams.size() <= kBatchSizeMax);
   requests_.clear();
+  source_notices_.clear();
   probe_reply_collector_.clear();
   if (rules == nullptr) {
     observe_both_directions(datagrams, mode);
@@ -43,12 +44,14 @@ std::span<FlowSummary> MirrorIntake::process_datagrams(std::span<const ByteView>
   table_.observe_hashed(std::span(hashed_keys_).first(count_), mode, std::span(hits_).first(count_));
   if (rules->get_version() != rule_version_) {
     rule_version_ = rules->get_version();
+    needs_closed_flows_ = SourceNoticeCollector::needs_closed_flows(*rules);
     can_upgrade_ = std::ranges::any_of(rules->get_spec().profiles,
                                        [](const auto& entry) { return entry.second.has_strong_proof(); });
     checks_tcp_handshakes_ = std::ranges::any_of(rules->get_spec().profiles,
                                                  [](const auto& entry) { return entry.second.checks_tcp_handshake(); });
   }
 
+  if (needs_closed_flows_) collect_closed_flows(*rules);
   select_candidates();
   if (shedder != nullptr) {
     sample_sessions(*shedder);
@@ -111,6 +114,15 @@ void MirrorIntake::parse_group(std::span<const uint16_t> indexes, const ByteView
   const bool has_direction = is_outbound != rules.is_protected(packet.destination);
   ++counters_[has_direction ? get_direction_counter(is_outbound) : Counter::kUnprotectedPackets];
   return false;
+}
+
+// A remote's FIN or RST does not count, because it may be one that the server ignores.
+void MirrorIntake::collect_closed_flows(const rules::RuleSet& rules) {
+  for (const MirroredPacket& packet : std::span(packets_).first(count_)) {
+    if ((packet.tcp_flags & (kTcpFin | kTcpRst)) != 0 && packet.is_outbound()) [[unlikely]] {
+      source_notices_.add_notice({packet.key, SourceEvent::kFlowClosed}, rules);
+    }
+  }
 }
 
 void MirrorIntake::select_candidates() {

@@ -13,6 +13,7 @@
 #include "tracker/payload_change_cache.h"
 #include "tracker/probe_reply_collector.h"
 #include "tracker/quic_initial.h"
+#include "tracker/source_notice_collector.h"
 #include "tracker/summary_shedder.h"
 
 namespace seawall::tracker {
@@ -34,6 +35,8 @@ class MirrorIntake {
   /// from a closed port. For other packets, only the flow's InitiatorDetector can tell.
   std::span<const SessionKey> get_requests() const { return requests_; }
   ProbeReplyCollector& get_probe_reply_collector() { return probe_reply_collector_; }
+  /// Holds the connections that servers closed in the last batch.
+  const SourceNoticeCollector& get_source_notices() const { return source_notices_; }
 
  private:
   /// A packet that can belong to a session. The members after `source_prefix` are as in Packet.
@@ -63,6 +66,7 @@ class MirrorIntake {
   void parse_datagrams(std::span<const ByteView> datagrams, const rules::RuleSet& rules);
   /// Counts the packets, and lists those without a session or with one that could be upgraded.
   void select_candidates();
+  void collect_closed_flows(const rules::RuleSet& rules);
   void sample_sessions(SummaryShedder& shedder);
   void shed_candidates(SummaryShedder& shedder);
   /// Keeps the candidates that have exactly one protected address, which is not bypassed.
@@ -86,7 +90,9 @@ class MirrorIntake {
   QuicInitialChecker quic_checker_;
   PayloadChangeCache payload_changes_;
   ProbeReplyCollector probe_reply_collector_;
+  SourceNoticeCollector source_notices_;
   uint64_t rule_version_ = 0;
+  bool needs_closed_flows_ = false;
   bool can_upgrade_ = false;            ///< Some profile has a strong proof, so packets of weak sessions need a look.
   bool checks_tcp_handshakes_ = false;  ///< Of some profile.
   size_t next_sample_index_ = 0;

@@ -43,7 +43,8 @@ std::string format_list(const json& attacks) {
                     format_quantity(attack.at("peak_packets_per_second")),
                     format_quantity(attack.at("peak_bits_per_second")),
                     format_share(attack.at("stopped_packets"), attack.at("packets")),
-                    format_top_row(attack, "top_sources"), attack.at("server_name")});
+                    format_top_row(attack, attack.at("blocked_sources").empty() ? "top_sources" : "blocked_sources"),
+                    attack.at("server_name")});
   }
   return format_text_table(rows) +
          "\nAn id starts with the date and time in UTC. `seawall attacks ID` shows details.\n";
@@ -76,8 +77,10 @@ std::string format_details(const json& attack) {
   std::vector<TextRow> rows;
   for (const auto& [key, heading] : {std::pair{"vectors", "VECTOR"},
                                      {"top_sources", "SOURCE"},
+                                     {"blocked_sources", "BLOCKED SOURCE"},
                                      {"top_destinations", "DESTINATION"},
                                      {"stop_reasons", "REASON TO STOP"}}) {
+    if (std::string_view(key) == "blocked_sources" && attack.at(key).empty()) continue;
     rows.push_back({""});
     rows.push_back({heading, "PACKETS", "SHARE"});
     if (attack.at(key).empty()) rows.push_back({"none stands out"});

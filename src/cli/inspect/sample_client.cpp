@@ -46,7 +46,7 @@ FilterSamples fetch_samples(const NodeConfig& node, const Secrets& secrets, cons
 
 }  // namespace
 
-void add_sample_options(CLI::App& command, SampleRequest& request) {
+void add_sample_options(CLI::App& command, SampleRequest& request, const std::string& address_option) {
   const std::string duration_help = fmt::format("How long to sample (default: {})", format_duration(request.duration));
   add_parsed_option(command, "--duration", duration_help, [&request](const std::string& text) {
     request.duration = parse_duration(text);
@@ -54,7 +54,7 @@ void add_sample_options(CLI::App& command, SampleRequest& request) {
       throw Error("{} is not between 100ms and {}", quote_value(text), format_duration(kSamplingDurationMax));
     }
   })->type_name("DURATION");
-  add_parsed_option(command, "--address", "Only packets from or to this address or prefix",
+  add_parsed_option(command, address_option, "Only packets from or to this address or prefix",
                     [&request](const std::string& text) { request.sampler.prefix = parse_prefix(text); })
       ->type_name("PREFIX");
   command.add_option("--filter", request.filter_names, "Only this filter; repeats")

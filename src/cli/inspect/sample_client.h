@@ -17,7 +17,7 @@ struct SampleRequest {
 };
 
 /// Adds --duration, --address and --filter, which fill `request`. Its duration is the default.
-void add_sample_options(CLI::App& command, SampleRequest& request);
+void add_sample_options(CLI::App& command, SampleRequest& request, const std::string& address_option = "--address");
 
 struct FilterSamples {
   std::string filter_name;

@@ -13,6 +13,7 @@
 #include "cli/rules/rules_client.h"
 #include "packet/parser.h"
 #include "rules/formats/syntax.h"
+#include "rules/lookup/source_limits.h"
 
 namespace seawall {
 namespace {
@@ -46,8 +47,9 @@ struct Rates {
 
 using Ranking = std::map<std::string, Rates>;
 
-constexpr std::array<std::pair<const char*, const char*>, 5> kRankingNames{{{"destinations", "DESTINATION"},
+constexpr std::array<std::pair<const char*, const char*>, 6> kRankingNames{{{"destinations", "DESTINATION"},
                                                                             {"services", "SERVICE"},
+                                                                            {"sources", "SOURCE"},
                                                                             {"source_ports", "SOURCE PORT"},
                                                                             {"lengths", "IP LENGTH"},
                                                                             {"verdicts", "VERDICT"}}};
@@ -73,13 +75,13 @@ std::string name_service(const rules::RuleSet* rules, const Packet& packet) {
 std::array<std::string, kRankingNames.size()> get_row_names(const filter::Sample& sample, const rules::RuleSet* rules) {
   Packet packet{};
   if (parse_frame(sample.frame, packet, Truncation::kAllow) != ParseResult::kOk) {
-    return {"unparsed", "unparsed", "unparsed", "unparsed", format_verdict(sample.verdict)};
+    return {"unparsed", "unparsed", "unparsed", "unparsed", "unparsed", format_verdict(sample.verdict)};
   }
   std::string port = rules::format_protocol({packet.protocol, packet.protocol});
   if (packet.has_ports()) port += fmt::format("/{}", packet.source_port);
   if (packet.fragment == Fragment::kLater) port += " fragment";
-  return {to_string(packet.destination), name_service(rules, packet), port, std::to_string(packet.ip_length),
-          format_verdict(sample.verdict)};
+  return {to_string(packet.destination),    name_service(rules, packet),   rules::format_source(packet.source), port,
+          std::to_string(packet.ip_length), format_verdict(sample.verdict)};
 }
 
 nlohmann::ordered_json rank_rows(const Ranking& ranking, size_t row_count_max) {
@@ -147,8 +149,8 @@ void run_top(const CommonOptions& common, const TopOptions& options) {
 }  // namespace
 
 void add_top_command(CLI::App& app) {
-  CLI::App& command =
-      *app.add_subcommand("top", "Rank inbound traffic by destination, service, source port, length and verdict");
+  CLI::App& command = *app.add_subcommand(
+      "top", "Rank inbound traffic by destination, service, source, source port, length and verdict");
   const auto options = std::make_shared<TopOptions>();
   add_sample_options(command, options->request);
   command.add_flag("--drops", options->request.sampler.is_drops_only,

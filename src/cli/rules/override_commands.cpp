@@ -1,4 +1,4 @@
-// The subcommands of `seawall rules` for timed blocks and the modes of single servers.
+// The subcommands of `seawall rules` and `seawall sessions` for timed blocks and the modes of single servers.
 #include "cli/rules/rules_change.h"
 #include "cli/rules/rules_commands.h"
 #include "cli/rules/rules_report.h"
@@ -11,9 +11,10 @@ class OverrideCommand {
  public:
   OverrideCommand(CLI::App& group, const std::string& name, const char* description)
       : command_(*group.add_subcommand(name, description)) {
-    command_.callback([options = add_change_options(command_), query = query_, name] {
-      RuleChange(*options).send_override("/v1/rules/" + name, *query);
-    });
+    command_.callback(
+        [options = add_change_options(command_), query = query_, path = "/v1/" + group.get_name() + "/" + name] {
+          RuleChange(*options).send_override(path, *query);
+        });
   }
 
   CLI::Option* add_parameter(const char* option, const char* parameter, const char* description) {
@@ -35,6 +36,14 @@ void add_blocks_command(CLI::App& group) {
 }
 
 }  // namespace
+
+void add_kick_command(CLI::App& group) {
+  OverrideCommand kick(group, "kick",
+                       "Drop the packets from one port of a client for a time, which disconnects that player");
+  kick.add_parameter("CLIENT", "client", "ADDRESS:PORT, as in `sessions list`")->required();
+  kick.add_parameter("--server", "server", "Address or name (default: every server)");
+  kick.add_parameter("--for", "for", "Such as 90s, 1h or 7d (default: 10m)")->type_name("DURATION");
+}
 
 void add_rule_override_commands(CLI::App& group) {
   OverrideCommand block(group, "block", "Drop all packets from a source for a time, those of its sessions too");

@@ -9,6 +9,7 @@ namespace seawall {
 
 void add_rule_server_commands(CLI::App& group);
 void add_rule_override_commands(CLI::App& group);
+void add_kick_command(CLI::App& group);
 void add_rule_list_commands(CLI::App& group);
 
 /// Returns storage that the parser fills in before the command's callback runs.

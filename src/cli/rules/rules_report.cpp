@@ -80,7 +80,8 @@ void print_blocks(const json& blocks) {
     const auto join_values = [&](const char* key) {
       return block.at(key).empty() ? "all" : fmt::to_string(fmt::join(block.at(key).get<TextRow>(), ","));
     };
-    rows.push_back({join_values("source"), join_values("destination"), join_values("destination_port"),
+    const std::string source_ports = block.contains("source_port") ? " port " + join_values("source_port") : "";
+    rows.push_back({join_values("source") + source_ports, join_values("destination"), join_values("destination_port"),
                     block.at("until"), block.at("name")});
   }
   fmt::print("{}", blocks.empty() ? "No timed block is active\n" : format_text_table(rows));

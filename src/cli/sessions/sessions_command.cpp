@@ -11,6 +11,7 @@
 #include "cli/common/interruption.h"
 #include "cli/common/progress.h"
 #include "cli/common/text_table.h"
+#include "cli/rules/rules_commands.h"
 #include "cli/sessions/session_client.h"
 #include "rules/formats/session_file.h"
 #include "session/entry_codec.h"
@@ -151,7 +152,7 @@ void run_import(const CommonOptions& common, const std::string& path) {
 }  // namespace
 
 void add_sessions_command(CLI::App& app) {
-  CLI::App& sessions = *app.add_subcommand("sessions", "Look up, export and import sessions");
+  CLI::App& sessions = *app.add_subcommand("sessions", "Look up, kick, export and import sessions");
   sessions.require_subcommand(1);
 
   CLI::App& list = *sessions.add_subcommand("list", "Show live sessions");
@@ -160,6 +161,7 @@ void add_sessions_command(CLI::App& app) {
   });
 
   add_sessions_history_command(sessions);
+  add_kick_command(sessions);
 
   auto path = std::make_shared<std::string>("-");
   CLI::App& export_command = *sessions.add_subcommand("export", "Write live sessions to a CSV file");

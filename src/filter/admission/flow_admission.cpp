@@ -58,6 +58,7 @@ void FlowAdmission::begin_batch(const BatchContext& context) {
   rules_ = context.rules;
   filters_in_use_ = context.filters_in_use;
   charger_.begin_batch(context);
+  source_batch_ = state_.source_gate.begin_batch(*rules_, context.now, filters_in_use_);
   query_responder_.begin_batch(context);
   join_sampler_.credit_joins(state_, context);
   now_ = to_bucket_time(context.now);
@@ -162,6 +163,7 @@ void FlowAdmission::admit_packet(Candidate& candidate) {
   }
   charger_.add_load(candidate);
   if (candidate.traffic_class == TrafficClass::kQuery && query_responder_.try_answer_query(candidate)) return;
+  if (SourceGate::may_refuse(*candidate.service, source_batch_) && try_refuse_source(candidate)) return;
   set_validity(candidate);
   const bool needs_evidence = candidate.validity == Validity::kRestricted ||
                               get_prerequisite(candidate) != Prerequisite::kNone || charger_.is_contended(candidate);
@@ -175,6 +177,14 @@ void FlowAdmission::admit_packet(Candidate& candidate) {
   } else {
     admit_without_evidence(candidate);
   }
+}
+
+[[gnu::noinline]] bool FlowAdmission::try_refuse_source(Candidate& candidate) {
+  if (!starts_flow(candidate.traffic_class)) return false;
+  const std::optional<Reason> reason = state_.source_gate.find_refusal(*candidate.packet, *candidate.service,
+                                                                       source_batch_, charger_.is_contended(candidate));
+  if (reason) candidate.reason = *reason;
+  return reason.has_value();
 }
 
 void FlowAdmission::set_validity(Candidate& candidate) {

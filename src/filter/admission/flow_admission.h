@@ -72,6 +72,7 @@ class FlowAdmission {
   /// Returns whether the candidate is a TCP or UDP packet that admit_packet must decide. Otherwise it has its reason.
   bool classify_candidate(Candidate& candidate);
   void admit_packet(Candidate& candidate);
+  bool try_refuse_source(Candidate& candidate);
   bool try_accept_challenge_answer(Candidate& candidate);
   /// Returns false if the flow has no entry that applies.
   bool try_admit_by_entry(Candidate& candidate);
@@ -111,6 +112,7 @@ class FlowAdmission {
   JoinSampler join_sampler_;
   SampleCountdown countdown_;
   const rules::RuleSet* rules_ = nullptr;
+  SourceGate::Batch source_batch_;
   BucketTime now_ = 0;
   uint32_t filters_in_use_ = 1;
   FlowCache::Time cache_time_ = 0;

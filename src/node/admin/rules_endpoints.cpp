@@ -116,14 +116,25 @@ Operation read_server_edit(AdminApi& /*api*/, const HttpRequest& request, json& 
   return rules::parse_server_edit(request.parse_json());
 }
 
-Operation read_block(AdminApi& /*api*/, const HttpRequest& request, json& /*reply*/) {
-  const std::string text = request.get_parameter("for");
+uint32_t parse_block_seconds(const std::string& text) {
   const auto duration =
       text.ends_with('d') && !text.ends_with("second")
           ? std::chrono::days(parse_unsigned(text.substr(0, text.size() - 1), 1, 366, "the number of days"))
           : std::chrono::ceil<std::chrono::seconds>(parse_duration(text));
+  return static_cast<uint32_t>(std::min<int64_t>(duration.count(), UINT32_MAX));
+}
+
+Operation read_block(AdminApi& /*api*/, const HttpRequest& request, json& /*reply*/) {
   return rules::Block{parse_prefix(request.get_parameter("source")), read_optional_server(request),
-                      static_cast<uint32_t>(std::min<int64_t>(duration.count(), UINT32_MAX))};
+                      parse_block_seconds(request.get_parameter("for"))};
+}
+
+Operation read_kick(AdminApi& /*api*/, const HttpRequest& request, json& /*reply*/) {
+  const Endpoint client = parse_endpoint(request.get_parameter("client"));
+  if (client.port == 0) throw Error("the client's port is 0; take ADDRESS:PORT from `seawall sessions list`");
+  return rules::Kick{{rules::make_host_prefix(client.address), read_optional_server(request),
+                      parse_block_seconds(request.find_parameter("for").value_or("10m"))},
+                     client.port};
 }
 
 Operation read_unblock(AdminApi& /*api*/, const HttpRequest& request, json& /*reply*/) {
@@ -220,6 +231,7 @@ void add_rules_endpoints(AdminApi& api) {
                                 {"/v1/rules/rollback", read_rollback, {"version", "servers"}},
                                 {"/v1/rules/servers", read_server_edit},
                                 {"/v1/rules/block", read_block, {"source", "server", "for"}},
+                                {"/v1/sessions/kick", read_kick, {"client", "server", "for"}},
                                 {"/v1/rules/unblock", read_unblock, {"source", "server"}},
                                 {"/v1/rules/mode", read_mode, {"server", "mode"}}}) {
     api.add_route("POST", route.path,

@@ -45,6 +45,8 @@ void FilterSoftState::handle_message(NodeId source, const soft_state::Message& m
     for (const ProbeReply& probe_reply : probe_replies->replies) {
       probe_reply_receiver_.receive_reply(probe_reply, *context.rules, context.now);
     }
+  } else if (const auto* sources = std::get_if<soft_state::SourceReport>(&message)) {
+    state_.source_gate.add_notices(sources->notices, context.now);
   } else if (const auto* usage = std::get_if<soft_state::FlowUsageReport>(&message)) {
     usage_exchange_.handle_report(source, *usage, context);
   } else if (const auto* limit_usage = std::get_if<soft_state::LimitUsageReport>(&message)) {

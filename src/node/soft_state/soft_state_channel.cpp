@@ -79,6 +79,7 @@ void SoftStateChannel::update_context(const WorkerState& state) {
     if (node.id == local_id_) is_filter_ = node.role == Role::kFilter;
   }
   context_.used_filters = state.lease.used_filters;
+  context_.usable_trackers = state.lease.usable_trackers;
   context_.filters_in_use = state.lease.filters_in_use;
   context_.usable_tracker_count = std::max<uint32_t>(state.lease.usable_trackers.count(), 1);
   router_count_ = state.lease.router_count;

@@ -12,6 +12,8 @@ constexpr std::chrono::milliseconds kProbeInterval{45};
 
 void TrackerSoftState::handle_message(NodeId source, const soft_state::Message& message,
                                       const soft_state::Context& context) {
+  if (const auto* report = std::get_if<soft_state::SourceReport>(&message))
+    source_limiter_.handle_report(*report, context);
   const auto* request = std::get_if<soft_state::RouteChange>(&message);
   if (request == nullptr) return;
   const auto target = soft_state::NodeSet().set(source);
@@ -44,6 +46,7 @@ Duration TrackerSoftState::send_pending(const soft_state::Context& context) {
   active_flow_count_.set(active_flows_.get_flow_count());
   context.send_hints(context.other_filters, hints_);
   resend_active_flows(context);
+  limit_sources(context);
   send_probe_replies(context);
   return kPollInterval;
 }
@@ -54,6 +57,16 @@ void TrackerSoftState::send_probe_replies(const soft_state::Context& context) {
     if (queues.probe_replies.pop(std::back_inserter(list.replies)) != 0)
       context.send_message(context.other_filters, list);
   }
+}
+
+void TrackerSoftState::limit_sources(const soft_state::Context& context) {
+  for (TrackerHintQueues& queues : queues_) {
+    queues.source_notices.consume_all(
+        [&](const SourceNotice& notice) { source_limiter_.route_notice(notice, context); });
+  }
+  source_limiter_.send_reports(context);
+  source_block_count_.set(source_limiter_.get_block_count());
+  refused_source_count_.set(source_limiter_.get_refused_source_count());
 }
 
 void TrackerSoftState::resend_expected_replies(const soft_state::Context& context) {
@@ -104,6 +117,12 @@ std::vector<NamedValue> TrackerSoftState::get_counters() const {
           {"hints_sent", kSentHelp, active_hint_count_.get(), "kind", "active_flow"},
           {"active_flows_refused", "Times that a limit refused an active flow, about one per flow and second",
            refused_report_count_.get()},
+          {"source_blocks", "Times that this tracker blocked a source for its rate of new flows",
+           source_block_count_.get()},
+          {.name = "refused_sources",
+           .help = "Sources whose new flows at a service this tracker tells the filters to refuse",
+           .value = refused_source_count_.get(),
+           .is_gauge = true},
           {.name = "active_flows",
            .help = "Confirmed flows without a session for which this tracker sends hints",
            .value = active_flow_count_.get(),

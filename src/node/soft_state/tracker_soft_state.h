@@ -9,6 +9,7 @@
 #include "node/soft_state/soft_state_handler.h"
 #include "node/workers/packet_plane.h"
 #include "soft_state/active_flow_table.h"
+#include "soft_state/source_limiter.h"
 
 namespace seawall {
 
@@ -20,12 +21,15 @@ struct TrackerHintQueues {
   Wakeup& wakeup;  ///< To be notified after a push to `expected_replies`.
   boost::lockfree::spsc_queue<Hint> expected_replies{8192};
   boost::lockfree::spsc_queue<ActiveFlowReport> active_flows{16384};
+  boost::lockfree::spsc_queue<SourceNotice> source_notices{16384};
   boost::lockfree::spsc_queue<ProbeReply> probe_replies{1024};  ///< A push needs a notification too.
 };
 
 /// Sends a tracker's hints to the filters.
 class TrackerSoftState final : public SoftStateHandler {
  public:
+  TrackerSoftState(NodeId local_id, const SessionTable& table) : source_limiter_(local_id, table) {}
+
   /// Call it once per worker, before the channel starts.
   TrackerHintQueues& add_worker() { return queues_.emplace_back(get_wakeup()); }
 
@@ -45,6 +49,7 @@ class TrackerSoftState final : public SoftStateHandler {
   /// Sends the recent expected replies to each filter whose connection has failed, and probes the other connections.
   void resend_expected_replies(const soft_state::Context& context);
   void send_probe_replies(const soft_state::Context& context);
+  void limit_sources(const soft_state::Context& context);
   void add_active_flow(const ActiveFlowReport& report, const soft_state::Context& context);
   /// Sends all active flows to each filter whose connection has failed, once a new one seems to hold.
   void resend_active_flows(const soft_state::Context& context);
@@ -55,11 +60,14 @@ class TrackerSoftState final : public SoftStateHandler {
   Instant next_probe_time_;
   std::deque<TrackerHintQueues> queues_;
   soft_state::ActiveFlowTable active_flows_;
+  soft_state::SourceLimiter source_limiter_;
   std::vector<Hint> hints_;
   filter::Counter reply_hint_count_;
   filter::Counter active_hint_count_;
   filter::Counter refused_report_count_;
   filter::Counter active_flow_count_;
+  filter::Counter source_block_count_;
+  filter::Counter refused_source_count_;
 };
 
 }  // namespace seawall

@@ -205,6 +205,7 @@ void TrackerWorker::process_payloads(std::span<const ByteView> payloads, const B
   intake_.get_probe_reply_collector().take_replies(view.now, [this](const ProbeReply& reply) {
     if (!is_mirror_outdated_ && hint_queues_.probe_replies.push(reply)) hint_queues_.wakeup.notify();
   });
+  queue_source_notices(intake_.get_source_notices());
   if (!restored.empty()) route_summaries(restored, view);
   if (summaries.empty()) return;
   if (!flush_deadline_) flush_deadline_ = view.now + (is_busy_ ? kBusyFlushDelay : kFlushDelay);
@@ -220,6 +221,14 @@ void TrackerWorker::route_summaries(std::span<const tracker::FlowSummary> summar
     summaries = unexpired;
   }
   router_.route_summaries(summaries, view.now, owned_summaries_);
+}
+
+void TrackerWorker::queue_source_notices(const tracker::SourceNoticeCollector& collector) {
+  const std::span<const SourceNotice> notices = collector.get_notices();
+  if (notices.empty()) return;
+  counters_[Counter::kHintsDropped] +=
+      notices.size() - hint_queues_.source_notices.push(notices.data(), notices.size());
+  if (collector.is_urgent()) hint_queues_.wakeup.notify();
 }
 
 void TrackerWorker::queue_expected_replies(std::span<const SessionKey> requests, Instant now) {
@@ -270,6 +279,7 @@ void TrackerWorker::confirm_flows(const BatchView& view, bool is_late, size_t co
   const auto summaries = std::span(owned_summaries_).first(std::min(count_max, owned_summaries_.size()));
   confirmer_.add_summaries(summaries, *view.rules, view.now, is_late || view.now < late_until_, confirmations_);
   owned_summaries_.erase(owned_summaries_.begin(), owned_summaries_.begin() + std::ssize(summaries));
+  queue_source_notices(confirmer_.get_source_notices());
   if (const auto reports = confirmer_.get_active_flows(); !reports.empty()) {
     counters_[Counter::kHintsDropped] +=
         reports.size() - hint_queues_.active_flows.push(reports.data(), reports.size());

@@ -67,6 +67,7 @@ class TrackerWorker {
   void process_payloads(std::span<const ByteView> payloads, const BatchView& view);
   void process_summaries(std::span<const Datagram> datagrams, const BatchView& view);
   void route_summaries(std::span<const tracker::FlowSummary> summaries, const BatchView& view);
+  void queue_source_notices(const tracker::SourceNoticeCollector& collector);
   void queue_expected_replies(std::span<const SessionKey> requests, Instant now);
   void shed_owned_summaries(size_t first_index, const rules::RuleSet& rules);
   /// Consumes the first `count_max` of `owned_summaries_`.

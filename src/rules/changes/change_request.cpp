@@ -26,6 +26,7 @@ static void visit_fields(auto& codec, Is<ServerEdit> auto& edit) {
 static void visit_fields(auto& codec, Is<Block> auto& block) {
   codec(block.source, block.server, block.duration_seconds);
 }
+static void visit_fields(auto& codec, Is<Kick> auto& kick) { codec(kick.block, kick.source_port); }
 static void visit_fields(auto& codec, Is<Unblock> auto& unblock) { codec(unblock.source, unblock.server); }
 static void visit_fields(auto& codec, Is<SetMode> auto& setting) { codec(setting.server, setting.mode); }
 static void visit_fields(auto& /*codec*/, Is<RemoveExpiredRules> auto& /*operation*/) {}

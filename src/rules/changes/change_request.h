@@ -61,7 +61,13 @@ struct FeedUpdate {
   std::vector<Prefix> prefixes;
 };
 
-using Operation = std::variant<Push, ServerEdit, Block, Unblock, SetMode, RemoveExpiredRules, FeedUpdate>;
+/// A block of one port of a client.
+struct Kick {
+  Block block;
+  uint16_t source_port = 0;
+};
+
+using Operation = std::variant<Push, ServerEdit, Block, Unblock, SetMode, RemoveExpiredRules, FeedUpdate, Kick>;
 
 /// The result of a node's check of a request against its sessions.
 struct SessionCheck {

@@ -126,7 +126,11 @@ std::optional<std::string> find_removal_hazard(size_t removed_count, size_t serv
 }
 
 std::optional<std::string> find_rule_hazard(const Spec& spec, const Rule& rule) {
-  if (rule.action == Action::kCount || !matches_most_packets(spec, rule.match)) return std::nullopt;
+  const bool is_per_source = rule.rate_limit && rule.rate_limit->scope == RateScope::kSource;
+  if (rule.action == Action::kCount || rule.action == Action::kExempt ||
+      (is_per_source && rule.action == Action::kRateLimit && rule.rate_limit->packets_per_second != 0) ||
+      !matches_most_packets(spec, rule.match))
+    return std::nullopt;
   const bool has_tcp = covers_value(rule.match.protocols, kProtocolTcp);
   const bool has_udp = covers_value(rule.match.protocols, kProtocolUdp);
   const std::string_view consequence = rule.action == Action::kBlock  ? "disconnects the players"

@@ -91,7 +91,7 @@ std::optional<std::vector<Rule>> move_block(const Rule& block, const Succession&
   const Server* next = succession.find_next_state(*owner);
   if (next == nullptr) return std::vector<Rule>();
   const bool is_shared = succession.list_servers(next->address).size() > 1;
-  std::vector<Rule> rules = make_block_rules(source, make_server_target(*next, is_shared));
+  std::vector<Rule> rules = make_block_rules(source, make_server_target(*next, is_shared), get_blocked_port(block));
   for (Rule& rule : rules) rule.expiry_time = block.expiry_time;
   return rules;
 }

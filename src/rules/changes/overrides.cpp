@@ -14,13 +14,19 @@ namespace {
 
 constexpr uint8_t kAnyProtocol = 0;
 
-std::string make_block_name(const Prefix& source, const std::optional<OverrideTarget>& target, uint8_t protocol) {
+std::string make_block_name(const Prefix& source, const std::optional<OverrideTarget>& target, uint8_t protocol,
+                            uint16_t source_port) {
   const bool is_host = source.get_last_address() == source.address;
   std::string name = std::string(kBlockNamePrefix) + (is_host ? to_string(source.address) : to_string(source));
   std::ranges::replace(name, ':', '.');
   std::ranges::replace(name, '/', '_');
   // Two IPv6 addresses do not fit into a name.
-  if (target) name += fmt::format("-{:08x}", XXH32(target->description.data(), target->description.size(), protocol));
+  if (target) {
+    name += fmt::format("-{:08x}",
+                        XXH32(target->description.data(), target->description.size(), source_port << 8U | protocol));
+  } else if (source_port != 0) {
+    name += fmt::format("-p{}", source_port);
+  }
   return name;
 }
 
@@ -42,10 +48,18 @@ std::optional<OverrideTarget> find_override_target(const Spec& spec, std::string
   return make_server_target(named[0], find_servers(spec, named[0].address).size() > 1);
 }
 
-std::vector<Rule> make_block_rules(const Prefix& source, const std::optional<OverrideTarget>& target) {
+uint16_t get_blocked_port(const Rule& rule) {
+  return rule.match.source_ports.empty() ? 0 : rule.match.source_ports[0].first;
+}
+
+std::vector<Rule> make_block_rules(const Prefix& source, const std::optional<OverrideTarget>& target,
+                                   uint16_t source_port) {
   const auto make_rule = [&](uint8_t protocol) {
-    Rule rule{.name = make_block_name(source, target, protocol), .action = Action::kBlock, .origin = {.is_edit = true}};
+    Rule rule{.name = make_block_name(source, target, protocol, source_port),
+              .action = Action::kBlock,
+              .origin = {.is_edit = true}};
     rule.match.source.prefixes = {source};
+    if (source_port != 0) rule.match.source_ports = {{source_port, source_port}};
     if (target) rule.match.destination.prefixes = {make_host_prefix(target->address)};
     return rule;
   };
@@ -64,8 +78,9 @@ std::vector<Rule> make_block_rules(const Prefix& source, const std::optional<Ove
 }
 
 bool has_block_name(const Rule& rule, const Prefix& source, const OverrideTarget& target) {
-  return std::ranges::any_of(std::array{kAnyProtocol, kProtocolTcp, kProtocolUdp},
-                             [&](uint8_t protocol) { return rule.name == make_block_name(source, target, protocol); });
+  return std::ranges::any_of(std::array{kAnyProtocol, kProtocolTcp, kProtocolUdp}, [&](uint8_t protocol) {
+    return rule.name == make_block_name(source, target, protocol, get_blocked_port(rule));
+  });
 }
 
 bool is_timed_block_of(const Rule& rule, const Prefix& source, const std::optional<OverrideTarget>& target) {

@@ -24,7 +24,11 @@ std::optional<OverrideTarget> find_override_target(const Spec& spec, std::string
 
 /// Returns the rules of one block, without an expiry time: one per protocol for a server at a shared address, where
 /// another server may have the same port in the other protocol, and else a single one.
-std::vector<Rule> make_block_rules(const Prefix& source, const std::optional<OverrideTarget>& target);
+/// A `source_port` other than 0 narrows the block to that port.
+std::vector<Rule> make_block_rules(const Prefix& source, const std::optional<OverrideTarget>& target,
+                                   uint16_t source_port = 0);
+/// Returns the `source_port` with which make_block_rules made `rule`.
+uint16_t get_blocked_port(const Rule& rule);
 
 OverrideTarget make_server_target(const Server& server, bool is_shared);
 /// Returns whether make_block_rules gives a rule of `source` at `target` the name of `rule`, for any services.

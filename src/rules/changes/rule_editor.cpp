@@ -505,13 +505,13 @@ void RuleEditor::apply_operation(const ServerEdit& edit, Attempt& attempt) {
   apply_server_plan(spec_, std::move(plan));
 }
 
-void RuleEditor::apply_operation(const Block& block, Attempt& attempt) {
+void RuleEditor::apply_operation(const Block& block, Attempt& attempt, uint16_t source_port) {
   if (block.duration_seconds == 0 || block.duration_seconds > kBlockSecondsMax) {
     throw Error("a block lasts from 1 s to 366 days; put a permanent one into the rule file");
   }
   const std::optional<OverrideTarget> target = find_override_target(spec_, block.server);
   const int64_t expiry_time = attempt.record.time + block.duration_seconds + 1;  // `time` is rounded down.
-  std::vector<Rule> rules = make_block_rules(block.source, target);
+  std::vector<Rule> rules = make_block_rules(block.source, target, source_port);
   for (Rule& rule : rules) {
     rule.expiry_time = expiry_time;
     ItemValidator(spec_).validate_rule(rule);
@@ -525,8 +525,10 @@ void RuleEditor::apply_operation(const Block& block, Attempt& attempt) {
     return is_timed_block(rule) && rule.origin.is_edit && rule.name != rules[0].name && rule.match == rules[0].match;
   });
   attempt.record.kind = ChangeKind::kOverride;
-  attempt.record.summary = fmt::format("blocked {} at {} until {}", to_string(block.source),
-                                       target ? target->description : "every server", format_utc_time(expiry_time));
+  attempt.record.summary =
+      fmt::format("blocked {} at {} until {}",
+                  source_port == 0 ? to_string(block.source) : to_string(Endpoint{block.source.address, source_port}),
+                  target ? target->description : "every server", format_utc_time(expiry_time));
   if (auto note = find_unenforced_note(spec_, target)) attempt.result.notes.push_back(std::move(*note));
 }
 

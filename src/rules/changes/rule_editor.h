@@ -52,7 +52,8 @@ class RuleEditor {
   // Each throws before it changes anything.
   void apply_operation(const Push& push, Attempt& attempt);
   void apply_operation(const ServerEdit& edit, Attempt& attempt);
-  void apply_operation(const Block& block, Attempt& attempt);
+  void apply_operation(const Block& block, Attempt& attempt, uint16_t source_port = 0);
+  void apply_operation(const Kick& kick, Attempt& attempt) { apply_operation(kick.block, attempt, kick.source_port); }
   void apply_operation(const Unblock& unblock, Attempt& attempt);
   void apply_operation(const SetMode& setting, Attempt& attempt);
   void apply_operation(const RemoveExpiredRules& operation, Attempt& attempt);

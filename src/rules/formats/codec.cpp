@@ -57,7 +57,14 @@ std::optional<std::string> find_stated_field(const Spec& spec, uint32_t format_m
 
 }  // namespace
 
-std::optional<std::string> find_format3_feature(const Spec& spec) { return find_stated_field(spec, 3); }
+std::optional<std::string> find_format3_feature(const Spec& spec) {
+  for (const Rule& rule : spec.rules) {
+    if (rule.action == Action::kExempt) return "the action exempt of the rule " + rule.name;
+    if (rule.rate_limit && rule.rate_limit->scope == RateScope::kSource)
+      return "the rate per source of the rule " + rule.name;
+  }
+  return find_stated_field(spec, 3);
+}
 
 std::optional<std::string> find_format2_feature(const Spec& spec) {
   if (spec.version > kFormat1VersionMax) return "a version above " + std::to_string(kFormat1VersionMax);

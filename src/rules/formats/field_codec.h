@@ -77,8 +77,8 @@ inline bool is_known(TimeoutClass value) { return value <= TimeoutClass::kCustom
 inline bool is_known(SessionCap value) { return value <= SessionCap::kOff; }
 inline bool is_known(Prerequisite value) { return value <= Prerequisite::kTcpSession; }
 inline bool is_known(Mode value) { return value <= Mode::kBypass; }
-inline bool is_known(Action value) { return value <= Action::kBlock; }
-inline bool is_known(RateScope value) { return value <= RateScope::kFilter; }
+inline bool is_known(Action value) { return value <= Action::kExempt; }
+inline bool is_known(RateScope value) { return value <= RateScope::kSource; }
 inline bool is_known(FragmentMatch value) { return value <= FragmentMatch::kAll; }
 
 /// Writes integers, enumerations and counts as LEB128.

@@ -221,7 +221,8 @@ Match read_match(const TomlTable& table, const ItemValidator& validator) {
 std::optional<RateLimit> read_rate_limit(const TomlTable& table) {
   const bool has_rate = table.contains("packets_per_second");
   if (!table.contains("per") && !has_rate) return std::nullopt;
-  if (!table.contains("per")) table.fail(R"(packets_per_second needs a scope; add per = "site" or per = "filter")");
+  if (!table.contains("per"))
+    table.fail(R"(packets_per_second needs a scope; add per = "site", per = "filter" or per = "source")");
   return RateLimit{table.get_integer<uint32_t>("packets_per_second", 0, UINT32_MAX),
                    table.get_enum("per", kRateScopeNames)};
 }

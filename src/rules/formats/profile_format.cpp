@@ -12,8 +12,9 @@ namespace seawall::rules {
 namespace {
 
 /// The rates of a profile. Zero stands for one that is not stated.
-constexpr std::array<std::pair<std::string_view, uint32_t Profile::*>, 3> kRateFields{
+constexpr std::array<std::pair<std::string_view, uint32_t Profile::*>, 4> kRateFields{
     {{"flows_per_second", &Profile::flows_per_second},
+     {"source_flows_per_minute", &Profile::source_flows_per_minute},
      {"session_packets_per_second", &Profile::session_packets_per_second},
      {"session_bytes_per_second", &Profile::session_bytes_per_second}}};
 

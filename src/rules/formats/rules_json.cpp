@@ -31,11 +31,13 @@ json format_server_json(const Server& server) {
 }
 
 json format_block_json(const Rule& rule) {
-  return {{"name", rule.name},
-          {"source", format_addresses(rule.match.source)},
-          {"destination", format_addresses(rule.match.destination)},
-          {"destination_port", format_array(rule.match.destination_ports, format_range)},
-          {"until", format_utc_time(rule.expiry_time.value_or(0))}};
+  json block{{"name", rule.name},
+             {"source", format_addresses(rule.match.source)},
+             {"destination", format_addresses(rule.match.destination)},
+             {"destination_port", format_array(rule.match.destination_ports, format_range)},
+             {"until", format_utc_time(rule.expiry_time.value_or(0))}};
+  if (!rule.match.source_ports.empty()) block["source_port"] = format_array(rule.match.source_ports, format_range);
+  return block;
 }
 
 json format_record_json(const ChangeRecord& record) {

@@ -18,8 +18,9 @@ void complete_shipped_profile(Profile& profile) {
   const Profile format1_profile = remove_added_fields(*shipped);
   if (profile == format1_profile) {
     profile = *shipped;
-  } else if (!profile.tcp_handshakes && shipped->tcp_handshakes && remove_added_fields(profile) == format1_profile) {
-    profile.tcp_handshakes = shipped->tcp_handshakes;
+  } else if (remove_added_fields(profile) == format1_profile) {
+    if (!profile.tcp_handshakes) profile.tcp_handshakes = shipped->tcp_handshakes;
+    if (profile.source_flows_per_minute == 0) profile.source_flows_per_minute = shipped->source_flows_per_minute;
   }
 }
 
@@ -27,6 +28,7 @@ Profile remove_implied_fields(Profile profile) {
   Profile implied = remove_added_fields(profile);
   complete_shipped_profile(implied);
   if (profile.tcp_handshakes == implied.tcp_handshakes) profile.tcp_handshakes.reset();
+  if (profile.source_flows_per_minute == implied.source_flows_per_minute) profile.source_flows_per_minute = 0;
   return profile;
 }
 

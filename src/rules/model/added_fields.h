@@ -28,13 +28,14 @@ inline constexpr std::tuple kAddedProfileFields{
     ProfileField{"rotating_tokens", &Profile::rotating_tokens},
     ProfileField{"cached_queries", &Profile::cached_queries, 3},
     ProfileField{"tcp_handshakes", &Profile::tcp_handshakes, 3},
+    ProfileField{"source_flows_per_minute", &Profile::source_flows_per_minute, 3},
 };
 
 /// Returns what format 1 keeps of `profile`: its added fields have their default values.
 Profile remove_added_fields(const Profile& profile);
 
 /// If `profile` is a shipped profile without its added fields, restores them. So the shipped profiles fit into
-/// format 1. One with other added fields still gets `tcp_handshakes`, if it has none.
+/// format 1. One with other added fields still gets `tcp_handshakes` and `source_flows_per_minute`, if it has none.
 void complete_shipped_profile(Profile& profile);
 
 /// Returns `profile` without the fields of format 3 that complete_shipped_profile restores, because commit 6a3d1eb

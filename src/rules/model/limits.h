@@ -59,6 +59,9 @@ struct ServerLimits {
   uint32_t expected_reply_packets_per_second = 20'000;  ///< Replies to requests that a tracker saw.
   uint32_t active_packets_per_second = 200'000;         ///< Confirmed flows that have no session.
   uint32_t max_active_flows = 10'000;
+  uint32_t source_flows_per_minute = 0;  ///< Of one source, with strong proof. With 0, the profile decides.
+  uint32_t source_max_connections = 1'000'000'000;
+  uint32_t source_block_seconds = 60;
   SessionCap session_cap = SessionCap::kWeak;
   bool tcp_challenge = true;  ///< Challenge a SYN above the budget instead of dropping it.
 
@@ -159,6 +162,9 @@ inline constexpr auto kServerLimitFields = std::to_array<LimitField<ServerLimits
     {"expected_reply_packets_per_second", &ServerLimits::expected_reply_packets_per_second, UINT32_MAX, 2},
     {"active_packets_per_second", &ServerLimits::active_packets_per_second, UINT32_MAX, 2},
     {"max_active_flows", &ServerLimits::max_active_flows, UINT32_MAX, 2},
+    {"source_flows_per_minute", &ServerLimits::source_flows_per_minute, UINT32_MAX, 3},
+    {"source_max_connections", &ServerLimits::source_max_connections, UINT32_MAX, 3},
+    {"source_block_seconds", &ServerLimits::source_block_seconds, 86'400, 3},
 });
 
 inline constexpr auto kSiteLimitFields = std::to_array<LimitField<SiteLimits>>({

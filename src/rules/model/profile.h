@@ -172,6 +172,9 @@ struct Profile {
   /// The payloads with which a TCP client starts. A new connection gets its session only after one of them, or after
   /// the server has kept sending. Without a value, those of the shipped profile that this one copies apply.
   std::optional<PatternList> tcp_handshakes;
+  /// The new flows of one source, unless the limits state them. With 0, the shipped profile that this one copies
+  /// decides.
+  uint32_t source_flows_per_minute = 0;
 
   [[nodiscard]] bool checks_tcp_handshake() const { return tcp_handshakes && !tcp_handshakes->get_patterns().empty(); }
 

@@ -62,20 +62,22 @@ enum class Action : uint8_t {
   kCount,      ///< Count and continue.
   kRateLimit,  ///< Drop the excess; continue with the rest.
   kBlock,      ///< Drop, established sessions included. Evaluated before the session table and all other rules.
+  kExempt,     ///< Lift the limits per source, and continue.
 };
 
-inline constexpr std::array<EnumName<Action>, 5> kActionNames{{{"allow", Action::kAllow},
+inline constexpr std::array<EnumName<Action>, 6> kActionNames{{{"allow", Action::kAllow},
                                                                {"deny", Action::kDeny},
                                                                {"count", Action::kCount},
                                                                {"rate_limit", Action::kRateLimit},
-                                                               {"block", Action::kBlock}}};
+                                                               {"block", Action::kBlock},
+                                                               {"exempt", Action::kExempt}}};
 
-enum class RateScope : uint8_t { kSite, kFilter };
+enum class RateScope : uint8_t { kSite, kFilter, kSource };
 
-inline constexpr std::array<EnumName<RateScope>, 2> kRateScopeNames{
-    {{"site", RateScope::kSite}, {"filter", RateScope::kFilter}}};
+inline constexpr std::array<EnumName<RateScope>, 3> kRateScopeNames{
+    {{"site", RateScope::kSite}, {"filter", RateScope::kFilter}, {"source", RateScope::kSource}}};
 
-/// One budget for all the packets that a rule matches.
+/// One budget for all the packets that a rule matches, or one for each source at each filter.
 struct RateLimit {
   uint32_t packets_per_second = 0;
   RateScope scope = RateScope::kSite;

@@ -121,6 +121,23 @@ TEST_F(OverrideMovesTest, NextServerAtASharedPortIsNotBlocked) {
   EXPECT_FALSE(is_blocked(1, 1));
 }
 
+TEST_F(OverrideMovesTest, KicksKeepTheirPortsAcrossATransfer) {
+  put_server(make_server(1, "udp/1", "a"));
+  for (const uint16_t port : {5, 6}) ASSERT_EQ(apply_operation(Kick{{kSource, "a", 60}, port}).status, kApplied);
+  ASSERT_EQ(apply_operation(ServerEdit{{make_server(2, "udp/1", "a")}, {}, /*replaces_existing=*/true}).status,
+            kApplied);
+  const RuleSet rules(get_spec());
+  for (const uint16_t port : {5, 6, 7}) {
+    const Packet packet{.source = kSource.address,
+                        .destination = make_server(2, "udp/1").address,
+                        .source_port = port,
+                        .protocol = kProtocolUdp};
+    EXPECT_EQ(rules.find_block_rule(packet).has_value(), port != 7) << port;
+  }
+  EXPECT_EQ(apply_operation(Unblock{kSource, "a"}).status, kApplied);
+  EXPECT_THAT(get_spec().rules, IsEmpty());
+}
+
 TEST_F(OverrideMovesTest, FollowTwoServersThatSwapAddresses) {
   put_server(make_server(1, "udp/1", "a"));
   put_server(make_server(2, "udp/1", "b"));

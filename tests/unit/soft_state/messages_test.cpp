@@ -5,13 +5,14 @@ namespace {
 
 TEST(SoftStateMessages, SurviveTheEncodingAndRefuseTruncation) {
   const SessionKey ipv6_key{parse_address("2001:db8::1"), parse_address("2001:db8::2"), 1, 2, Transport::kTcp};
-  for (const Message& message :
-       std::vector<Message>{HintList{{{make_key(1), HintKind::kActiveFlow}, {ipv6_key, HintKind::kProvisionalFlow, 7}}},
-                            RouteChange{5}, RouteChange{5, true}, RouteChangeReply{6},
-                            FragmentReport{{{{{ipv6_key.remote, ipv6_key.server, 7}, {8, 9, true}}, true}}},
-                            LimitUsageReport{{{{ipv6_key.server, 9}, LimitUnit::kBytes, 1234, 56}}},
-                            FlowUsageReport{7, {{1, 2, {3, 4, 5, 6}}}}, ReplacementQuery{2}, ReplacementOffer{},
-                            ProbeReplyList{{{make_key(1), {1, 2, 3}, 4}}}}) {
+  for (const Message& message : std::vector<Message>{
+           HintList{{{make_key(1), HintKind::kActiveFlow}, {ipv6_key, HintKind::kProvisionalFlow, 7}}}, RouteChange{5},
+           RouteChange{5, true}, RouteChangeReply{6},
+           FragmentReport{{{{{ipv6_key.remote, ipv6_key.server, 7}, {8, 9, true}}, true}}},
+           LimitUsageReport{{{{ipv6_key.server, 9}, LimitUnit::kBytes, 1234, 56}}},
+           FlowUsageReport{7, {{1, 2, {3, 4, 5, 6}}}}, ReplacementQuery{2}, ReplacementOffer{},
+           SourceReport{{{make_key(1), SourceEvent::kFlowClosed}, {ipv6_key, SourceEvent::kAtConnectionLimit}}},
+           ProbeReplyList{{{make_key(1), {1, 2, 3}, 4}}}}) {
     const Bytes encoded = encode_message(message);
     EXPECT_EQ(decode_message(encoded), message);
     EXPECT_THROW(decode_message(ByteView(encoded).first(encoded.size() - 1)), DecodeError);

@@ -1,0 +1,42 @@
+# Limits per source
+
+## Problem
+
+One address at 20 logins per second took all 100 slots of a Minecraft server, and 0 of 20 players joined. Another completed 12,000 of 12,000
+connections in 15 s. Both stayed within the budgets, so the allowances never applied and no attack was recorded.
+
+## What to count
+
+| Option | Result |
+|---|---|
+| SYNs, at each filter | A spoofer spends a player's allowance, and 64 filters allow 64 times the burst |
+| Answers to the challenge | Any host without a firewall answers for a spoofer |
+| The sessions in each filter's table | Needs no message, but an import, an adoption or a catch-up looks like a burst, and every filter pays for every insert |
+| Handshakes that a tracker has proved, at one owner per source | Chosen. It costs one notice of 13 bytes per join, works without a quorum, and adds nothing to a session's packet. |
+
+The price is the delay of a round trip, in which a bot that opens 100 connections at once would get them all. So a filter pauses a source's burst
+for 0.75 s, less than TCP's first retry, and only once in 10 s. Requiring a retry instead would lock out a spoofed IPv6 player whose SYNs
+change their flow label. A bot that first provokes the pause with unfinished SYNs evades it, and is blocked only after its burst.
+
+## A bot or a NAT
+
+During its first ten connections, a bot at 20 per second equals 200 players behind one address who come at 20 per second. No rule can hold the first to
+10 slots and admit the second. Three things tell them apart in practice, and each is used:
+
+- **Pace.** Players arrive at a few per second. At 5 per second and a burst of 5, the bot gets 7, and by calculation a NAT with random arrivals of one per
+  second meets a block about twice in a million joins.
+- **History.** Players come at once only after a restart, and then their address has joined at the permitted pace before. That credit is its burst.
+- **Declaration.** A proxy has neither property, so it needs a rule.
+
+A default limit on open connections would have to exceed 200, which is more than most servers' slots, so it is unset. A bot at 5 logins per second therefore
+still fills a server with default limits.
+
+The strict rate belongs to the `minecraft` profile, and not to port 25565 or to all TCP: a browser opens more than 5 connections at once, and an upgrade would have
+blocked unlisted proxies. Other services allow 250 per second.
+
+The exemption is a rule action and no key of the limits, because rules already match sources, lists, servers and ports. Unlike `allow`, it keeps the budgets.
+
+## Open connections
+
+Sessions outlast their connections by 15 minutes, so they are no measure. Only the server's FIN or RST counts: a bot could send its own with a wrong
+sequence number and keep the slot. Trackers look for them only while some limit states `source_max_connections`.

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <optional>
+
+#include "filter/admission/pair_cache.h"
+#include "filter/limits/source_rate_table.h"
+#include "filter/verdict.h"
+#include "rules/lookup/rule_set.h"
+#include "rules/lookup/source_limits.h"
+#include "session/source_notice.h"
+
+namespace seawall::filter {
+
+/// A filter's part of the limits per source, which all its threads share. The trackers decide which sources to refuse;
+/// see soft_state::SourceLimiter.
+class SourceGate {
+ public:
+  /// What the gate needs to know of a batch.
+  struct Batch {
+    const rules::RuleSet* rules = nullptr;
+    Instant now;
+    uint32_t filters_in_use = 1;
+    bool has_refusals = false;
+  };
+
+  explicit SourceGate(const KeyedHash& hash) : hash_(hash) {}
+
+  void add_notices(std::span<const SourceNotice> notices, Instant now);
+
+  Batch begin_batch(const rules::RuleSet& rules, Instant now, uint32_t filters_in_use) const {
+    return {&rules, now, filters_in_use, !refusals_.is_empty(FlowCache::to_time(now))};
+  }
+
+  /// A quick test: if it is false, find_refusal finds none.
+  static bool may_refuse(const rules::CompiledService& service, const Batch& batch) {
+    return batch.has_refusals || rules::has_small_source_burst(service);
+  }
+  /// Returns why the new flow of `packet` is refused. While `is_contended`, the allowances pace its source instead.
+  std::optional<Reason> find_refusal(const Packet& packet, const rules::CompiledService& service, const Batch& batch,
+                                     bool is_contended);
+
+  /// Takes `count` tokens of a rule's rate per source. `budget_index` identifies the rule.
+  bool try_take_tokens(const Address& source, uint32_t budget_index, uint32_t rate, Instant now, uint32_t count = 1,
+                       std::chrono::milliseconds burst = std::chrono::milliseconds(500));
+
+  void prefault_memory() const {
+    refusals_.prefault_memory();
+    rates_.prefault_memory();
+  }
+
+ private:
+  /// Covers two lost renewals. Without a tracker, nobody stays refused.
+  static constexpr std::chrono::seconds kRefusalLifetime{7};
+
+  /// Returns false while the source must wait for the trackers to count the flows that it has just started.
+  bool try_pace_flow(uint64_t source_hash, const rules::CompiledService& service, const Batch& batch);
+
+  const KeyedHash& hash_;
+  PairCache refusals_{size_t{1} << 16, FlowCache::to_time(kRefusalLifetime)};  ///< The value is a SourceEvent.
+  SourceRateTable rates_;
+};
+
+}  // namespace seawall::filter

@@ -1,0 +1,97 @@
+#include "tests/unit/filter/test_filter.h"
+
+namespace seawall::filter {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint16_t kPort = 25565;
+const std::string kServers =
+    "[[server]]\naddress = '203.0.113.10'\nservices = ['tcp/25565:minecraft', 'tcp/27015', 'udp/27015']\n"
+    "[[protected]]\nprefix = '2001:db8:5ea::/64'\nservices = ['tcp/25565:minecraft']\n";
+
+PacketSpec make_syn(const Address& source, uint16_t source_port, const Address& server = kServer) {
+  return make_tcp(source, source_port, kTcpSyn, server, kPort);
+}
+
+void add_notice(TestFilter& test, const Address& source, SourceEvent event, const Address& server = kServer) {
+  test.state.source_gate.add_notices(std::array{SourceNotice{{source, server, kPort, kPort, Transport::kTcp}, event}},
+                                     test.context.now);
+}
+
+TEST(SourceGate, RefusesOnlyNewFlowsOfThatSourceAndService) {
+  TestFilter test(kServers);
+  test.add_session(make_syn(kPlayer, 1));
+  EXPECT_EQ(test.get_reason(make_syn(kPlayer, 2)), Reason::kAdmitted);
+  add_notice(test, kPlayer, SourceEvent::kBlocked);
+  EXPECT_EQ(test.get_reason(make_tcp(kPlayer, 1, kTcpAck, kServer, kPort)), Reason::kEstablished);
+  EXPECT_EQ(test.get_reason(make_tcp(kPlayer, 2, kTcpAck, kServer, kPort)), Reason::kProvisional);
+  EXPECT_EQ(test.get_reason(make_syn(kPlayer, 3)), Reason::kSourceBlocked);
+  EXPECT_EQ(test.get_reason(make_tcp(kPlayer, 3, kTcpSyn)), Reason::kAdmitted);
+  EXPECT_EQ(test.get_reason(make_syn(make_spoofed_address(1), 3)), Reason::kAdmitted);
+  add_notice(test, kPlayer, SourceEvent::kAtConnectionLimit);
+  EXPECT_EQ(test.get_reason(make_syn(kPlayer, 3)), Reason::kSourceConnections);
+  add_notice(test, kPlayer, SourceEvent::kReleased);
+  EXPECT_EQ(test.get_reason(make_syn(kPlayer, 3)), Reason::kAdmitted);
+}
+
+TEST(SourceGate, RefusesAWholeIpv6PrefixUntilTheNoticesEnd) {
+  TestFilter test(kServers);
+  const Address server = parse_address("2001:db8:5ea::10");
+  add_notice(test, parse_address("2001:db8:c::"), SourceEvent::kBlocked, server);
+  test.context.now += 6s;
+  EXPECT_EQ(test.get_reason(make_syn(parse_address("2001:db8:c::77"), 1, server)), Reason::kSourceBlocked);
+  EXPECT_EQ(test.get_reason(make_syn(parse_address("2001:db8:c:1::77"), 1, server)), Reason::kAdmitted);
+  test.context.now += 2s;
+  EXPECT_EQ(test.get_reason(make_syn(parse_address("2001:db8:c::77"), 1, server)), Reason::kAdmitted);
+}
+
+TEST(SourceGate, SparesAnExemptSourceButKeepsItsBudgets) {
+  TestFilter test(kServers + "[[rule]]\naction = 'exempt'\nsource = '198.51.100.1'");
+  add_notice(test, kPlayer, SourceEvent::kBlocked);
+  const auto send_syns = [&](Duration duration) {
+    return test.send_traffic(50'000, duration, [](uint32_t number) { return make_syn(kPlayer, 1024 + number); });
+  };
+  EXPECT_EQ(send_syns(4ms)[Reason::kAdmitted], 200);
+  EXPECT_LT(send_syns(1s)[Reason::kAdmitted], 2000);
+}
+
+TEST(SourceGate, PausesABurstUntilTheTrackersHaveCountedIt) {
+  TestFilter test(kServers);
+  test.context.filters_in_use = 3;
+  auto counts = test.send_traffic(10'000, 10ms, [](uint32_t number) { return make_syn(kPlayer, 1024 + number); });
+  EXPECT_EQ(counts[Reason::kAdmitted], 3);
+  EXPECT_EQ(counts[Reason::kSourceBurst], 97);
+}
+
+TEST(SourceGate, SpoofedSynsCostAPlayerAtMostOneRetry) {
+  TestFilter test(kServers);
+  const auto spoof_player = [&](Duration duration) {
+    test.send_traffic(500, duration, [](uint32_t number) { return make_syn(kPlayer, 1024 + number); });
+  };
+  int retry_count = 0;
+  for (uint16_t port = 1; port <= 100; ++port) {
+    spoof_player(330ms);
+    if (test.is_forwarded(make_syn(kPlayer, port))) continue;
+    spoof_player(1s);
+    ASSERT_TRUE(test.is_forwarded(make_syn(kPlayer, port))) << port;
+    ++retry_count;
+  }
+  EXPECT_LE(retry_count, 8);
+}
+
+TEST(SourceRates, GiveEachSourceOfARuleItsOwnRateBesideASpoofedFlood) {
+  TestFilter test("[[rule]]\naction = 'allow'\nprotocol = 'udp'\npackets_per_second = 100\nper = 'source'");
+  std::array<int, 3> counts{};
+  for (uint32_t number = 0; number < 600'000; ++number, test.context.now += 5us) {
+    counts[0] += int{test.is_forwarded(make_udp(make_spoofed_address(number), 1))};
+    if (number % 100 == 0) counts[1] += int{test.is_forwarded(make_udp(kPlayer, number / 100))};
+    if (number % 2500 == 0) counts[2] += int{test.is_forwarded(make_udp(parse_address("198.51.100.2"), 1))};
+  }
+  EXPECT_EQ(counts[0], 600'000);
+  EXPECT_NEAR(counts[1], 100 * 3.5, 2);
+  EXPECT_EQ(counts[2], 240);
+}
+
+}  // namespace
+}  // namespace seawall::filter

@@ -1,0 +1,173 @@
+#include "soft_state/source_limiter.h"
+
+#include "rules/formats/parser.h"
+#include "rules/lookup/rule_set.h"
+#include "tests/unit/soft_state/test_context.h"
+
+namespace seawall::soft_state {
+namespace {
+
+constexpr NodeId kFilterId = 9;
+constexpr uint16_t kMinecraftPort = 25565;
+
+SessionKey make_flow(const char* client, uint16_t client_port, uint16_t server_port = kMinecraftPort) {
+  const Address remote = parse_address(client);
+  return {remote, parse_address(remote.is_ipv4() ? "198.51.100.10" : "2001:db8:5ea::10"), client_port, server_port,
+          Transport::kTcp};
+}
+
+/// Three trackers on a simulated clock, and the latest notices that a filter has received from them.
+class SourceLimiterTest : public testing::Test {
+ protected:
+  SourceLimiterTest() {
+    push_limits("");
+    for (NodeId id = 0; id < 3; ++id) {
+      limiters_.emplace_back(id, table_);
+      contexts_[id].usable_trackers = 0b111;
+      contexts_[id].other_filters.set(kFilterId);
+    }
+  }
+
+  void push_limits(const std::string& limits) {
+    std::string text = "version = 1\n[limits.default]\n" + limits + "\n";
+    for (const char* prefix : {"198.51.100.0/24", "2001:db8:5ea::/64"}) {
+      text += fmt::format("[[protected]]\nprefix = '{}'\nservices = ['tcp/25565:minecraft', 'tcp/7000']\n", prefix);
+    }
+    rules_ = std::make_unique<rules::RuleSet>(rules::parse_rules(text, "rules.toml"));
+    for (TestContext& context : contexts_) context.rules = rules_.get();
+  }
+
+  /// Each notice comes from another tracker.
+  void add_notice(const SessionKey& flow, SourceEvent event = SourceEvent::kFlowProved) {
+    const size_t id = notice_count_++ % 3;
+    limiters_[id].route_notice({flow, event}, contexts_[id]);
+    for (int round = 0; round < 2; ++round) exchange_reports();
+  }
+
+  void advance_time(Duration duration) {
+    for (; duration > 0s; duration -= 50ms) {
+      for (TestContext& context : contexts_) context.now += std::min<Duration>(duration, 50ms);
+      exchange_reports();
+    }
+  }
+
+  SourceEvent get_state(const char* source) {
+    return states_.try_emplace(parse_address(source), SourceEvent::kReleased).first->second;
+  }
+
+  /// Tries `count` flows at `interval`, and returns how many a filter would have admitted.
+  int count_admitted(const char* source, int count, Duration interval, uint16_t server_port = kMinecraftPort) {
+    int admitted_count = 0;
+    for (int index = 0; index < count; ++index, advance_time(interval)) {
+      if (get_state(source) != SourceEvent::kReleased) continue;
+      add_notice(make_flow(source, ++client_port_, server_port));
+      ++admitted_count;
+    }
+    return admitted_count;
+  }
+
+  SessionTable table_{{.max_sessions = 1000}};
+  std::deque<SourceLimiter> limiters_;
+  std::array<TestContext, 3> contexts_;
+  int filter_notice_count_ = 0;
+
+ private:
+  void exchange_reports() {
+    for (size_t id = 0; id < 3; ++id) {
+      limiters_[id].send_reports(contexts_[id]);
+      for (const auto& [target, messages] : std::exchange(contexts_[id].sent_messages, {})) {
+        for (const Message& message : messages) deliver_report(target, std::get<SourceReport>(message));
+      }
+    }
+  }
+
+  void deliver_report(NodeId target, const SourceReport& report) {
+    if (target != kFilterId) return limiters_[target].handle_report(report, contexts_[target]);
+    for (const auto& [source, event] : report.notices) states_[source.remote] = event;
+    filter_notice_count_ += static_cast<int>(report.notices.size());
+  }
+
+  std::unique_ptr<rules::RuleSet> rules_;
+  std::map<Address, SourceEvent> states_;
+  size_t notice_count_ = 0;
+  uint16_t client_port_ = 1024;
+};
+
+TEST_F(SourceLimiterTest, BlocksABotForLongerEachTime) {
+  EXPECT_EQ(count_admitted("192.0.2.1", 20 * 60, 50ms), 7);
+  EXPECT_EQ(count_admitted("192.0.2.2", 3, 50ms), 3) << "another source";
+  EXPECT_EQ(count_admitted("192.0.2.1", 20 * 120, 50ms), 7);
+  EXPECT_EQ(count_admitted("192.0.2.1", 20 * 240, 50ms), 7);
+  advance_time(11min);
+  EXPECT_EQ(count_admitted("192.0.2.1", 20 * 62, 50ms), 14) << "the first block after the probation takes 60 s";
+}
+
+TEST_F(SourceLimiterTest, AdmitsPlayersBehindOneAddressAndTheirReturnAtOnce) {
+  EXPECT_EQ(count_admitted("192.0.2.1", 200, 250ms), 200);
+  advance_time(10min);
+  EXPECT_EQ(count_admitted("192.0.2.1", 200, 10ms), 200) << "after a restart of the server";
+  EXPECT_EQ(count_admitted("192.0.2.2", 200, 0ms, 7000), 200) << "the default of other services";
+}
+
+TEST_F(SourceLimiterTest, BlocksAConnectionFloodAtAnyService) {
+  EXPECT_NEAR(count_admitted("192.0.2.1", 800 * 15, 1250us, 7000), 364, 2);
+}
+
+TEST_F(SourceLimiterTest, KeepsTheRateWithoutABlock) {
+  push_limits("source_flows_per_minute = 60\nsource_block_seconds = 0");
+  const int admitted_count = count_admitted("192.0.2.1", 20 * 60, 50ms);
+  EXPECT_LE(admitted_count, 60 + 5 + 1);
+  EXPECT_GE(admitted_count, 55);
+}
+
+TEST_F(SourceLimiterTest, CountsEachFlowOnceAndIpv6ByPrefix) {
+  for (int count = 0; count < 20; ++count) add_notice(make_flow("2001:db8:c::1", 1));
+  for (int count = 0; count < 20; ++count) add_notice(make_flow("2001:db8:c::1", count, 22));
+  EXPECT_EQ(get_state("2001:db8:c::"), SourceEvent::kReleased);
+  for (int host = 2; host <= 6; ++host) add_notice(make_flow(fmt::format("2001:db8:c::{}", host).c_str(), 1));
+  EXPECT_EQ(get_state("2001:db8:c::"), SourceEvent::kBlocked);
+}
+
+TEST_F(SourceLimiterTest, RenewsARefusalAndFollowsAPush) {
+  count_admitted("192.0.2.1", 10, 0ms);
+  advance_time(10s);
+  EXPECT_NEAR(filter_notice_count_, 6, 1);
+  push_limits("source_block_seconds = 5");
+  advance_time(300ms);
+  EXPECT_EQ(get_state("192.0.2.1"), SourceEvent::kReleased);
+}
+
+TEST_F(SourceLimiterTest, LimitsOpenConnections) {
+  push_limits("source_max_connections = 2");
+  add_notice(make_flow("192.0.2.1", 1), SourceEvent::kFlowClosed);
+  for (const uint16_t port : {1, 2}) add_notice(make_flow("192.0.2.1", port));
+  EXPECT_EQ(get_state("192.0.2.1"), SourceEvent::kReleased) << "the first one closed before its proof was reported";
+  add_notice(make_flow("192.0.2.1", 3));
+  EXPECT_EQ(get_state("192.0.2.1"), SourceEvent::kAtConnectionLimit);
+  for (int count = 0; count < 3; ++count) add_notice(make_flow("192.0.2.1", 2), SourceEvent::kFlowClosed);
+  EXPECT_EQ(get_state("192.0.2.1"), SourceEvent::kReleased);
+  add_notice(make_flow("192.0.2.1", 4));
+  EXPECT_EQ(get_state("192.0.2.1"), SourceEvent::kAtConnectionLimit) << "a repeated FIN counts once";
+}
+
+TEST_F(SourceLimiterTest, CountsAConnectionUntilItsSessionExpires) {
+  push_limits("source_max_connections = 1");
+  table_.set_clock({Tick{1000}});
+  table_.merge(std::array{SessionEntry{make_flow("192.0.2.1", 1), {Tick{1100}, ProofLevel::kStrong}}}, true);
+  for (const char* source : {"192.0.2.1", "192.0.2.2"}) add_notice(make_flow(source, 1));
+  advance_time(13s);
+  EXPECT_EQ(get_state("192.0.2.1"), SourceEvent::kAtConnectionLimit);
+  EXPECT_EQ(get_state("192.0.2.2"), SourceEvent::kReleased);
+}
+
+TEST_F(SourceLimiterTest, ContinuesWithAnySingleTracker) {
+  for (NodeId id = 0; id < 3; ++id) {
+    for (TestContext& context : contexts_) context.usable_trackers = NodeSet().set(id);
+    EXPECT_EQ(count_admitted(fmt::format("192.0.2.{}", id + 1).c_str(), 20, 50ms), 7);
+    EXPECT_EQ(limiters_[id].get_block_count(), 1);
+    EXPECT_EQ(limiters_[id].get_refused_source_count(), 1);
+  }
+}
+
+}  // namespace
+}  // namespace seawall::soft_state
