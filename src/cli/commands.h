@@ -19,6 +19,7 @@ void add_explain_command(CLI::App& app);
 void add_attacks_command(CLI::App& app);
 void add_webhook_command(CLI::App& app);
 void add_top_command(CLI::App& app);
+void add_trace_command(CLI::App& app);
 void add_capture_command(CLI::App& app);
 void add_coverage_command(CLI::App& app);
 void add_upgrade_command(CLI::App& app);

@@ -27,6 +27,7 @@ void add_commands(CLI::App& app) {
   add_attacks_command(app);
   add_webhook_command(app);
   add_top_command(app);
+  add_trace_command(app);
   add_capture_command(app);
   add_coverage_command(app);
   add_upgrade_command(app);
