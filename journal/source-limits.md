@@ -38,5 +38,5 @@ The exemption is a rule action and no key of the limits, because rules already m
 
 ## Open connections
 
-Sessions outlast their connections by 15 minutes, so they are no measure. Only the server's FIN or RST counts: a bot could send its own with a wrong
-sequence number and keep the slot. Trackers look for them only while some limit states `source_max_connections`.
+Sessions outlast their connections by 15 minutes, so they are no measure. Counting only the server's FIN or RST would resist a bot that forges its own, but a
+client that crashes sends a RST and gets no answer, and would have been locked out for that long. So a RST of either side counts. Trackers look for them only while some limit states `source_max_connections`.

@@ -7,7 +7,7 @@ namespace seawall {
 enum class SourceEvent : uint8_t {
   // Between trackers. The key is a flow's.
   kFlowProved,
-  kFlowClosed,  ///< The server has sent a FIN or a RST.
+  kFlowClosed,  ///< The server has sent a FIN, or either side a RST.
   // From a tracker to the filters. The key is from rules::make_source_key.
   kReleased,
   kBlocked,

@@ -15,6 +15,8 @@ constexpr Duration kCreditHalfLife = 2h;
 constexpr Duration kProbationDuration = 10min;
 constexpr uint32_t kDoublingCountMax = 6;
 constexpr Duration kBlockDurationMin = 1s;
+/// Every tracker sends to every other, so notices without a tight limit wait for others.
+constexpr Duration kOwnerSendInterval = 100ms;
 constexpr Duration kUpdateInterval = 250ms;
 
 constexpr Duration kConnectionCheckInterval = 2s;
@@ -64,6 +66,7 @@ void SourceLimiter::route_notice(const SourceNotice& notice, const Context& cont
   const NodeId owner = find_owner(rules::make_source_key(notice.key, *service), context);
   if (owner == local_id_) return add_notice(notice, *service, context);
   owner_notices_[owner].push_back(notice);
+  if (rules::has_tight_source_limit(*service)) owner_send_time_ = context.now;
 }
 
 void SourceLimiter::handle_report(const SourceReport& report, const Context& context) {
@@ -192,6 +195,8 @@ void SourceLimiter::send_reports(const Context& context) {
     }
   }
   send_notices(context.other_filters, std::exchange(filter_notices_, {}), context);
+  if (context.now < owner_send_time_) return;
+  owner_send_time_ = context.now + kOwnerSendInterval;
   for (const auto& [owner, notices] : std::exchange(owner_notices_, {})) {
     send_notices(NodeSet().set(owner), notices, context);
   }

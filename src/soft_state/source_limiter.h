@@ -27,7 +27,10 @@ class SourceLimiter {
   static constexpr size_t kConnectionCountMax = 262'144;
   static constexpr std::chrono::seconds kRenewalInterval{2};
 
-  SourceLimiter(NodeId local_id, const SessionTable& table) : local_id_(local_id), table_(table) {}
+  SourceLimiter(NodeId local_id, const SessionTable& table) : local_id_(local_id), table_(table) {
+    rates_.prefault();
+    recent_flows_.prefault();
+  }
 
   /// Takes a notice of this tracker's workers.
   void route_notice(const SourceNotice& notice, const Context& context);
@@ -93,6 +96,7 @@ class SourceLimiter {
   std::deque<ConnectionCheck> connection_checks_;                ///< One for each of connections_.
   std::map<NodeId, std::vector<SourceNotice>> owner_notices_;
   std::vector<SourceNotice> filter_notices_;
+  Instant owner_send_time_;
   Instant update_time_;
   Instant renewal_time_;
   uint64_t block_count_ = 0;

@@ -116,10 +116,10 @@ void MirrorIntake::parse_group(std::span<const uint16_t> indexes, const ByteView
   return false;
 }
 
-// A remote's FIN or RST does not count, because it may be one that the server ignores.
+// After a remote's FIN, the server may keep the connection. A remote's RST gets no answer, so it must count.
 void MirrorIntake::collect_closed_flows(const rules::RuleSet& rules) {
   for (const MirroredPacket& packet : std::span(packets_).first(count_)) {
-    if ((packet.tcp_flags & (kTcpFin | kTcpRst)) != 0 && packet.is_outbound()) [[unlikely]] {
+    if ((packet.tcp_flags & (packet.is_outbound() ? kTcpFin | kTcpRst : kTcpRst)) != 0) [[unlikely]] {
       source_notices_.add_notice({packet.key, SourceEvent::kFlowClosed}, rules);
     }
   }

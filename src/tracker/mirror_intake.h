@@ -35,7 +35,7 @@ class MirrorIntake {
   /// from a closed port. For other packets, only the flow's InitiatorDetector can tell.
   std::span<const SessionKey> get_requests() const { return requests_; }
   ProbeReplyCollector& get_probe_reply_collector() { return probe_reply_collector_; }
-  /// Holds the connections that servers closed in the last batch.
+  /// Holds the connections that were closed in the last batch.
   const SourceNoticeCollector& get_source_notices() const { return source_notices_; }
 
  private:

@@ -25,7 +25,7 @@ class SourceNoticeCollector {
     const bool counts_connections = rules::limits_source_connections(*service.limits);
     if (!service.is_open || (notice.event == SourceEvent::kFlowClosed && !counts_connections)) return;
     notices_.push_back(notice);
-    is_urgent_ = is_urgent_ || counts_connections || rules::has_small_source_burst(service);
+    is_urgent_ = is_urgent_ || rules::has_tight_source_limit(service);
   }
 
   void clear() {
@@ -33,7 +33,7 @@ class SourceNoticeCollector {
     is_urgent_ = false;
   }
   std::span<const SourceNotice> get_notices() const { return notices_; }
-  /// Returns whether a few more flows matter to the limit of any notice.
+  /// Returns whether the service of any notice has a tight limit.
   bool is_urgent() const { return is_urgent_; }
 
  private:

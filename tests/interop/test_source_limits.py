@@ -93,15 +93,18 @@ def check_spoofing(site: RoutedSite) -> None:
 
 def check_connection_limit(site: RoutedSite) -> None:
     first, second = (start_peer(site.internet, name, "join", LIMITED_SERVER, 0, HOUSEHOLD) for name in "ab")
-    wait_until(lambda: sum_counters(site, "refused_sources") == 3)
+    wait_until(lambda: sum_counters(site, "refused_sources") == 1)
     third = start_peer(site.internet, "c", "join", LIMITED_SERVER, 0, HOUSEHOLD)
     wait_until(
         lambda: sum(n["counters"].get("dropped", {}).get("source_connections", 0) for n in site.get_nodes().values())
     )
     assert "joined" not in third.read_log()
+    wait_for_joins(first, 1)
     first.stop()
     wait_for_joins(third, 1)
     wait_until_served(second)
+    third.stop()
+    wait_until(lambda: sum_counters(site, "refused_sources") == 0)
 
 
 def test_bots_are_blocked_and_players_join(site: RoutedSite) -> None:
@@ -113,9 +116,9 @@ def test_bots_are_blocked_and_players_join(site: RoutedSite) -> None:
     site.deploy_seawall("enforce")
     wait_until(lambda: "ready" in server.read_log())
     nat = start_peer(site.internet, "nat", "join", TCP_SERVER, 0.22, *[NAT] * 200)
+    check_connection_limit(site)
     check_bots(site, server)
     check_spoofing(site)
-    check_connection_limit(site)
     wait_for_joins(start_peer(site.internet, "proxy", "join", TCP_SERVER, 0.005, *[PROXY] * 200), 200)
     wait_for_joins(nat, 200, 120)
     assert list_blocked_sources(site) == {BOT, "2001:db8:c::/64"}

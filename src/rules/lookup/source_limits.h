@@ -30,6 +30,11 @@ inline bool limits_source_connections(const ServerLimits& limits) {
   return limits.source_max_connections != ServerLimits{}.source_max_connections;
 }
 
+/// Returns whether a few more flows matter to a limit of `service`, so that they must be counted without delay.
+inline bool has_tight_source_limit(const CompiledService& service) {
+  return has_small_source_burst(service) || limits_source_connections(*service.limits);
+}
+
 /// A source is an IPv4 address or an IPv6 /64.
 inline Address to_source(const Address& address) { return address.is_ipv4() ? address : Address{address.high, 0}; }
 

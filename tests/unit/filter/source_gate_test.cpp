@@ -1,3 +1,5 @@
+#include "rules/formats/codec.h"
+#include "rules/formats/formatter.h"
 #include "tests/unit/filter/test_filter.h"
 
 namespace seawall::filter {
@@ -78,6 +80,19 @@ TEST(SourceGate, SpoofedSynsCostAPlayerAtMostOneRetry) {
     ++retry_count;
   }
   EXPECT_LE(retry_count, 8);
+}
+
+TEST(SourceLimits, NeedRuleFormat3OnlyWhereAFileStatesThem) {
+  for (const std::string text :
+       {"", "[limits.default]\nsource_max_connections = 3", "[[rule]]\naction = 'exempt'\nsource = '192.0.2.1'",
+        "[[rule]]\naction = 'rate_limit'\npackets_per_second = 9\nper = 'source'",
+        "[profiles.own]\nexchange = true\nsource_flows_per_minute = 7"}) {
+    const TestFilter test(kServers + text);
+    const rules::Spec& spec = test.context.rules->get_spec();
+    EXPECT_EQ(rules::find_format3_feature(spec).has_value(), !text.empty()) << text;
+    EXPECT_EQ(rules::decode(rules::encode(spec)), spec) << text;
+    EXPECT_EQ(rules::parse_rules(rules::format_rules(spec), "rules.toml"), spec) << text;
+  }
 }
 
 TEST(SourceRates, GiveEachSourceOfARuleItsOwnRateBesideASpoofedFlood) {

@@ -110,7 +110,9 @@ TEST_F(SourceLimiterTest, AdmitsPlayersBehindOneAddressAndTheirReturnAtOnce) {
 }
 
 TEST_F(SourceLimiterTest, BlocksAConnectionFloodAtAnyService) {
-  EXPECT_NEAR(count_admitted("192.0.2.1", 800 * 15, 1250us, 7000), 364, 2);
+  const int admitted_count = count_admitted("192.0.2.1", 800 * 15, 1250us, 7000);
+  EXPECT_GE(admitted_count, 250 / (1 - 250.0 / 800));
+  EXPECT_LE(admitted_count, 250 / (1 - 250.0 / 800) + 800 * 0.1);
 }
 
 TEST_F(SourceLimiterTest, KeepsTheRateWithoutABlock) {
