@@ -20,6 +20,8 @@ The cost is that a server's firewall may drop `192.0.0.192/26`. The port then ha
 - **Answering only what the budget refuses.** ioquake3 answers 10 queries per second in all (`SVC_RateLimit`), so the tenth of browsers that got a token would have been lost.
   A Minecraft client that got the server's token could not have used it at the cache either. The cache therefore takes all queries of a flooded port, and has a meter of its own, because the budget then recovers.
 - **Assuming that a probe is answered.** Beside 2,000 admitted queries per second, ioquake3 answers one with a chance of 0.5%. Filters now pause the flood together, by the cluster's tick.
+- **Starting only above the budget.** 200 `getinfo` per second are a tenth of the budget, and twenty times what ioquake3 answers. Those queries now have a `flood_rate` of their own.
+  A lower budget would have done the same, but at 10 per second a filter of 16 refuses the second query of a single browser.
 - **A restarted filter started empty.** It sent its third of the flood to the server until it had measured it, and `getinfo` fell to 440 of 450. Filters now hand over their replies, with their ages.
 - **One second of burst per address.** GameDig lost 1 of 10 `getstatus` replies in a row, because each of three filters had room for only three. The burst is now 4 s; the rate is unchanged.
 

@@ -11,7 +11,7 @@
 
 namespace seawall::filter {
 
-/// The state of one port whose query budget has been contended. All workers share it. Accesses are relaxed: a race
+/// The state of one port that has had too many queries. All workers share it. Accesses are relaxed: a race
 /// costs one probe or one charge.
 struct FloodedPort {
   struct ProbeState {
@@ -19,13 +19,20 @@ struct FloodedPort {
     std::atomic<bool> awaits_challenge;  ///< The last probe had no cookie.
   };
 
+  /// `has_own_flood_rate` says that the query's CachedQuery::flood_rate is below the budget.
+  bool is_paused(Instant now, bool has_own_flood_rate) const {
+    return now < pause_end.load(std::memory_order_relaxed) &&
+           (has_own_flood_rate || pauses_all_queries.load(std::memory_order_relaxed));
+  }
+
   std::atomic<uint64_t> key_hash;
-  TokenBucket offered_queries;  ///< Has the rate of the budget, and is charged with every query.
+  TokenBucket offered_queries;  ///< Charged with every query, at the rate above which they are a flood.
   TokenBucket reply_bytes;      ///< The port's share of the site's limit.
   std::atomic<Instant> next_scan_time;
   std::atomic<Instant> reply_expiry;  ///< Of one of the cached replies.
   std::atomic<Instant> pause_end;     ///< Of the pause, in which the server gets only the queries of known addresses.
   std::atomic<uint32_t> pause_epoch;
+  std::atomic<bool> pauses_all_queries;                    ///< The budget was contended at the start of the pause.
   std::array<ProbeState, rules::kPatternCountMax> probes;  ///< By QueryKey::query_index.
 };
 

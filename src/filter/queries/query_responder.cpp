@@ -19,11 +19,21 @@ constexpr Duration kRenewalAge = 1500ms;
 constexpr Duration kRenewalJitter = 500ms;
 constexpr Duration kProbeInterval = 1s;
 /// A server that limits its own replies, as Quake 3 does to one per 100 ms, would drop the probes along with the flood.
-/// So all filters pause the flood at the start of each epoch in which it still contends the budget.
+/// So at the start of each epoch, all filters pause the queries of the flood that the cache does not answer.
 constexpr Duration kPauseDuration = 300ms;
 constexpr Duration kPausedProbeInterval = 60ms;
+constexpr uint16_t kVxlanPort = 4789;
 
 Endpoint get_server(const Packet& query) { return {query.destination, query.destination_port}; }
+
+/// Returns the queries per second like `candidate` above which its port is flooded.
+uint32_t find_flood_rate(const Candidate& candidate) {
+  for (const CachedQuery& query : candidate.service->profile->get_cached_queries()) {
+    if (query.flood_rate < candidate.rate && match_query(query, candidate.packet->get_payload()))
+      return query.flood_rate;
+  }
+  return candidate.rate;
+}
 
 }  // namespace
 
@@ -46,18 +56,21 @@ void QueryResponder::begin_batch(const BatchContext& context) {
 
 bool QueryResponder::try_answer_at_port(Candidate& candidate, bool is_contended) {
   const Packet& query = *candidate.packet;
-  FloodedPort* port = cache_.ports.find_port(get_server(query), is_contended, to_bucket_time(now_));
+  const uint32_t flood_rate = find_flood_rate(candidate);
+  const bool has_own_flood_rate = flood_rate < candidate.rate;
+  const bool is_busy = is_contended || (has_own_flood_rate && candidate.load_level >= kMeteredLoadLevel);
+  FloodedPort* port = cache_.ports.find_port(get_server(query), is_busy, to_bucket_time(now_));
   if (port == nullptr || query.fragment != Fragment::kNone || !is_valid_source(query.source) ||
       rules_->find_prefix(query.destination)->mode != rules::Mode::kEnforce) {
     return false;
   }
-  const bool is_flooded = add_offered_query(candidate, *port, is_contended);
-  if (is_flooded) scan_probes(candidate, *port, is_contended);
+  const bool is_flooded = add_offered_query(candidate, *port, flood_rate, is_busy);
+  if (is_flooded) send_due_probes(candidate, *port, is_contended, has_own_flood_rate);
   if (const std::optional<Reason> reason = answer_query(candidate, *port, is_flooded)) {
     candidate.reason = *reason;
     return true;
   }
-  if (is_flooded && now_ < port->pause_end.load(std::memory_order_relaxed)) {
+  if (is_flooded && port->is_paused(now_, has_own_flood_rate)) {
     candidate.query_state = QueryState::kPaused;
   } else if (!is_flooded || now_ < port->reply_expiry.load(std::memory_order_relaxed)) {
     // Cached refusals would hide a starting flood from offered_queries.
@@ -75,18 +88,20 @@ bool QueryResponder::has_fresh_reply(const Candidate& candidate) const {
   return false;
 }
 
-bool QueryResponder::add_offered_query(const Candidate& candidate, FloodedPort& port, bool is_contended) const {
+bool QueryResponder::add_offered_query(const Candidate& candidate, FloodedPort& port, uint32_t flood_rate,
+                                       bool is_busy) const {
   const BucketTime now = to_bucket_time(now_);
   // A fresh reply shows that some filter has just had this flood, so it need not be measured again.
-  if (is_contended && port.offered_queries.get_debt(now) <= kFloodDebt && has_fresh_reply(candidate)) {
+  if (is_busy && port.offered_queries.get_debt(now) <= kFloodDebt && has_fresh_reply(candidate)) {
     port.offered_queries.spend_until(now + kBucketSecond);
   }
   const bool is_flooded = port.offered_queries.get_debt(now) > kFloodDebt;
-  port.offered_queries.try_take(now, compute_cost(candidate.rate, filters_in_use_), kBucketSecond);
+  port.offered_queries.try_take(now, compute_cost(flood_rate, filters_in_use_), kBucketSecond);
   return is_flooded;
 }
 
-void QueryResponder::scan_probes(const Candidate& candidate, FloodedPort& port, bool is_contended) {
+void QueryResponder::send_due_probes(const Candidate& candidate, FloodedPort& port, bool is_contended,
+                                     bool has_own_flood_rate) {
   if (Instant due_time = port.next_scan_time.load(std::memory_order_relaxed);
       now_ < due_time ||
       !port.next_scan_time.compare_exchange_strong(due_time, now_ + kScanInterval, std::memory_order_relaxed)) {
@@ -105,7 +120,8 @@ void QueryResponder::scan_probes(const Candidate& candidate, FloodedPort& port, 
     if (!profile.is_query(query.probe, query.probe.size())) continue;
     const QueryKey key{get_server(*candidate.packet), index};
     const ReplyCache::Slot* slot = cache_.replies.find_slot(key);
-    if (port.pause_epoch.exchange(epoch, std::memory_order_relaxed) != epoch && is_contended) {
+    if (port.pause_epoch.exchange(epoch, std::memory_order_relaxed) != epoch) {
+      port.pauses_all_queries.store(is_contended, std::memory_order_relaxed);
       port.pause_end.store(now_ + kPauseDuration, std::memory_order_relaxed);
     }
     if (slot != nullptr && now_ < slot->get_reply_time() + renewal_age) {
@@ -117,7 +133,7 @@ void QueryResponder::scan_probes(const Candidate& candidate, FloodedPort& port, 
     const Instant send_time = probe.send_time.load(std::memory_order_relaxed);
     const bool has_cookie = slot != nullptr && probe.awaits_challenge.load(std::memory_order_relaxed) &&
                             slot->get_challenge_time() >= send_time && now_ < send_time + kProbeInterval;
-    const bool is_paused = now_ < port.pause_end.load(std::memory_order_relaxed);
+    const bool is_paused = port.is_paused(now_, has_own_flood_rate);
     if (!has_cookie && now_ < send_time + (is_paused ? kPausedProbeInterval : kProbeInterval)) continue;
     if (charger_.charge_attempt(candidate, Rank::kVerified) != Reason::kQuery) return;
     probe.send_time.store(now_, std::memory_order_relaxed);
@@ -125,8 +141,8 @@ void QueryResponder::scan_probes(const Candidate& candidate, FloodedPort& port, 
     const ProbeToken token = has_cookie ? slot->get_challenged_token()
                                         : ProbeToken::compute(cache_.probe_key.get_keys().current, key, epoch, random);
     probe_count_.add(1);
-    return generate_packet(candidate, token.get_source(candidate.packet->is_ipv4()), key.server,
-                           build_probe(query, token, has_cookie ? std::optional(slot->get_cookie()) : std::nullopt));
+    generate_packet(candidate, token.get_source(candidate.packet->is_ipv4()), key.server,
+                    build_probe(query, token, has_cookie ? std::optional(slot->get_cookie()) : std::nullopt));
   }
 }
 
@@ -190,6 +206,8 @@ std::optional<Reason> QueryResponder::send_reply(const Candidate& candidate, Flo
   const Packet& query = *candidate.packet;
   // No browser has the port of a service, which might answer the reply and so start a loop.
   if (rules::is_reflector_port(query.source_port)) return Reason::kReflectionLimit;
+  // Routers trust what filters send, so a server must not get its reply taken for a tunnel packet.
+  if (query.source_port == kVxlanPort) return std::nullopt;
   const size_t size = (query.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize) + kUdpHeaderSize + payload.size();
   const Result result = cache_.limiter.charge_reply({query.source, size, is_verified}, port.reply_bytes,
                                                     rules_->get_spec().site, filters_in_use_, to_bucket_time(now_));

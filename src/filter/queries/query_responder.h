@@ -35,7 +35,8 @@ class QueryResponder {
   /// admission, for which its `query_state` is set.
   bool try_answer_query(Candidate& candidate) {
     const bool is_contended = charger_.is_contended(candidate);
-    return is_enabled_ && (is_contended || is_active_) && try_answer_at_port(candidate, is_contended);
+    return is_enabled_ && (is_contended || is_active_ || candidate.load_level >= kMeteredLoadLevel) &&
+           try_answer_at_port(candidate, is_contended);
   }
 
   /// Completes the packets that a batch has generated. `get_datagram(query)` returns the datagram that contains
@@ -61,12 +62,15 @@ class QueryResponder {
   uint64_t get_site_limit_count() const { return site_limit_count_.get(); }
 
  private:
+  /// It starts just below rules::CachedQuery::kFloodRateMin.
+  static constexpr LoadLevel kMeteredLoadLevel = 2;
+
   bool try_answer_at_port(Candidate& candidate, bool is_contended);
-  /// Charges the query to the port. Returns whether the port is flooded.
-  bool add_offered_query(const Candidate& candidate, FloodedPort& port, bool is_contended) const;
+  /// Charges the query to the port, which bears `flood_rate` of them. Returns whether the port is flooded. `is_busy`
+  /// says that its service may be.
+  bool add_offered_query(const Candidate& candidate, FloodedPort& port, uint32_t flood_rate, bool is_busy) const;
   bool has_fresh_reply(const Candidate& candidate) const;
-  /// Sends at most one probe that is due.
-  void scan_probes(const Candidate& candidate, FloodedPort& port, bool is_contended);
+  void send_due_probes(const Candidate& candidate, FloodedPort& port, bool is_contended, bool has_own_flood_rate);
   /// Returns the reason of the query, or nothing if the cache cannot answer it.
   std::optional<Reason> answer_query(const Candidate& candidate, FloodedPort& port, bool is_flooded);
   std::optional<Reason> answer_gamespy4_handshake(const Candidate& candidate, FloodedPort& port, ByteView session_id);

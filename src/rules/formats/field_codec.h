@@ -67,7 +67,8 @@ void visit_fields(auto& codec, Is<PacketPattern> auto& pattern) {
   codec(pattern.prefix, pattern.min_length, pattern.max_length);
 }
 void visit_fields(auto& codec, Is<CachedQuery> auto& query) {
-  codec(query.query, query.reply, query.probe, query.nonce_offset, query.nonce_size, query.copy, query.challenge);
+  codec(query.query, query.reply, query.probe, query.nonce_offset, query.nonce_size, query.copy, query.challenge,
+        query.flood_rate);
 }
 
 inline bool is_known(QueryCopy value) { return value <= QueryCopy::kWord; }

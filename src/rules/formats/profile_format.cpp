@@ -60,10 +60,12 @@ TokenLocation parse_location(const TomlValue& value) {
 
 CachedQuery parse_cached_query(const TomlValue& value) {
   const TomlTable table = value.as_table();
-  CachedQuery query{.query = parse_pattern(table.require("query")),
-                    .reply = parse_pattern(table.require("reply")),
-                    .copy = table.get_enum("copy", kQueryCopyNames, QueryCopy::kBytes),
-                    .challenge = table.get_enum("challenge", kQueryChallengeNames, QueryChallenge::kNone)};
+  CachedQuery query{
+      .query = parse_pattern(table.require("query")),
+      .reply = parse_pattern(table.require("reply")),
+      .copy = table.get_enum("copy", kQueryCopyNames, QueryCopy::kBytes),
+      .challenge = table.get_enum("challenge", kQueryChallengeNames, QueryChallenge::kNone),
+      .flood_rate = table.get_integer<uint32_t>("flood_rate", CachedQuery::kFloodRateMin, UINT32_MAX, UINT32_MAX)};
   table.require("probe").parse_string_with([&query](std::string_view text) {
     for (const MaskedByte byte : parse_masked_bytes(text)) {
       if (byte.mask != 0xff) {
@@ -111,7 +113,8 @@ std::string format_cached_query_fields(const CachedQuery& query) {
   std::fill_n(probe.begin() + query.nonce_offset, query.nonce_size, MaskedByte{});
   return fmt::format(R"(query = {{ {} }}, probe = "{}", reply = {{ {} }}, copy = "{}", challenge = "{}")",
                      format_pattern_fields(query.query), format_masked_bytes(probe), format_pattern_fields(query.reply),
-                     format_enum(query.copy, kQueryCopyNames), format_enum(query.challenge, kQueryChallengeNames));
+                     format_enum(query.copy, kQueryCopyNames), format_enum(query.challenge, kQueryChallengeNames)) +
+         (query.flood_rate == UINT32_MAX ? "" : fmt::format(", flood_rate = {}", query.flood_rate));
 }
 
 template <typename Item>

@@ -80,6 +80,8 @@ void validate_cached_query(const CachedQuery& query) {
   if (query.probe.size() > kPatternSizeMax || !query.query.matches(query.probe, query.probe.size())) {
     throw Error("`probe` must match `query`, and have at most {} bytes", kPatternSizeMax);
   }
+  if (query.flood_rate < CachedQuery::kFloodRateMin)
+    throw Error("`flood_rate` is below {}", CachedQuery::kFloodRateMin);
   if (query.reply.prefix.empty()) throw Error("`reply` has no prefix");
   if ((query.nonce_size != 0 &&
        (query.nonce_size < kTokenLengthMin || query.nonce_size > CachedQuery::kNonceSizeMax)) ||

@@ -105,6 +105,7 @@ inline constexpr std::array<EnumName<QueryCopy>, 2> kQueryCopyNames{
 /// Describes a server-browser query that filters can answer from the server's last reply.
 struct CachedQuery {
   static constexpr std::size_t kNonceSizeMax = 8;
+  static constexpr std::uint32_t kFloodRateMin = 100;  ///< Filters do not meter the queries of a quieter service.
 
   PacketPattern query;
   PacketPattern reply;
@@ -114,6 +115,8 @@ struct CachedQuery {
   std::uint8_t nonce_size = 0;
   QueryCopy copy = QueryCopy::kBytes;
   QueryChallenge challenge = QueryChallenge::kNone;
+  /// For servers that answer fewer than the budget admits: more of these queries per second are a flood too.
+  std::uint32_t flood_rate = UINT32_MAX;
 
   bool operator==(const CachedQuery&) const = default;
 };

@@ -65,12 +65,12 @@ class QuerySite : public TestFilter {
     receiver.receive_reply({key, {payload.begin(), payload.end()}}, *context.rules, context.now);
   }
 
-  /// Sends 20,000 queries per second, from `get_source(number)`.
+  /// Sends a query per flood_interval, from `get_source(number)`.
   void send_flood(const std::string& payload, Duration duration,
                   const std::function<Address(uint32_t)>& get_source = make_random_address) {
     reason_counts.clear();
     reflected_byte_count = 0;
-    for (const Instant end = context.now + duration; context.now < end; context.now += 50us) {
+    for (const Instant end = context.now + duration; context.now < end; context.now += flood_interval) {
       table.set_clock({Tick{static_cast<uint32_t>(context.now.time_since_epoch() / kTickDuration)}});
       ++packet_number_;
       send_query({get_source(packet_number_), static_cast<uint16_t>(20'000 + packet_number_ % 30'000)}, payload);
@@ -82,9 +82,10 @@ class QuerySite : public TestFilter {
   ProbeReplyReceiver receiver{state};
   Endpoint server{kServer, kGamePort};
   std::string server_name = "first";
+  Duration flood_interval = 50us;
   bool is_server_running = true;
   bool has_a2s_challenge = true;
-  Duration reply_interval = 0s;  ///< The server drops the queries that come sooner after its last reply.
+  Duration reply_interval = 0s;  ///< The server drops a getinfo that comes sooner after the last.
   ProbeReply last_probe;
   std::map<Reason, int> reason_counts;
   int64_t reflected_byte_count = 0;
@@ -97,9 +98,10 @@ class QuerySite : public TestFilter {
   }
 
   std::optional<std::string> run_server(const std::string& query) {
-    if (!is_server_running || context.now < next_reply_time_) return std::nullopt;
-    next_reply_time_ = context.now + reply_interval;
+    if (!is_server_running) return std::nullopt;
     if (query.starts_with(kHeader + "getinfo ")) {
+      if (context.now < next_reply_time_) return std::nullopt;
+      next_reply_time_ = context.now + reply_interval;
       return kHeader + "infoResponse\n\\challenge\\" + query.substr(12) + "\\hostname\\" + server_name;
     }
     if (query.starts_with("\x01")) return "\x1c" + query.substr(1, 8) + "SERVERID" + kMagic + server_name;
@@ -120,9 +122,32 @@ const Endpoint kBrowser{kPlayer, 40'000};
 
 TEST(QueryCache, LeavesQueriesWithinTheBudgetToTheServer) {
   QuerySite site("[limits.default]\nquery_packets_per_second = 25_000");
-  site.send_flood(kGetInfo, 2s);
-  EXPECT_EQ(site.reason_counts[Reason::kQuery], 40'000);
+  site.send_flood(make_ping("FLOODING"), 2s);
+  site.flood_interval = 11ms;
+  site.send_flood(kGetInfo, 11s);
+  EXPECT_EQ(site.reason_counts[Reason::kQuery], 1000);
   EXPECT_EQ(site.filter.get_query_responder().get_probe_count(), 0);
+}
+
+TEST(QueryCache, AnswersForQuake3BelowTheBudgetAndPausesNoOtherQuery) {
+  QuerySite site;
+  site.reply_interval = 100ms;
+  site.flood_interval = 4ms;
+  site.send_flood(kGetInfo, 6s);
+  site.send_flood(kGetInfo, 8s);
+  EXPECT_EQ(site.reason_counts[Reason::kAnswered], 2000);
+
+  site.is_server_running = false;
+  site.send_flood(kGetInfo, ReplyCache::kLifetime);
+  for (uint16_t port = 40'000; port < 40'050; ++port) {
+    site.send_flood(kGetInfo, 100ms);
+    EXPECT_EQ(site.get_reason({.source = kPlayer,
+                               .destination = kServer,
+                               .source_port = port,
+                               .destination_port = kGamePort,
+                               .payload = to_byte_view(kInfoRequest)}),
+              Reason::kQuery);
+  }
 }
 
 TEST(QueryCache, CopiesTheQuerysOwnBytesIntoTheReply) {
@@ -234,7 +259,8 @@ TEST(QueryCache, BoundsTheBytesToOneAddressAndToOneNetwork) {
   site.send_flood(kGetInfo, 4s, [](uint32_t number) { return Address::from_ipv4(0xc6120000 + number % 256); });
   EXPECT_THAT(site.reflected_byte_count, testing::AllOf(testing::Gt(4 * 128'000), testing::Le(8 * 128'000 + 100)));
   EXPECT_NE(site.send_query(kBrowser, kGetInfo), std::nullopt);
-  EXPECT_EQ(site.send_query({kPlayer, 19}, kGetInfo), std::nullopt);
+  site.is_server_running = false;
+  for (const uint16_t port : {19, 4789}) EXPECT_EQ(site.send_query({kPlayer, port}, kGetInfo), std::nullopt);
 }
 
 TEST(QueryCache, RanksQueriesAboveTheSitesLimit) {
