@@ -43,6 +43,10 @@ was not built. Real time starves the other threads instead, so the worker has a 
 with a backlog, or with under half of the lease left, it returns to its old priority for 250 ms. An overloaded filter is therefore scheduled as before.
 An unpinned worker is too, because it may share its core with anything.
 
+An overload confirmed that: in the small copy, one filter got 16 Mpps on one core of a busy machine. With real time, four runs had 20, 4, 0 and 0 failed
+joins, and without it 36, 1, 3 and 0. None of them lost an established packet or withdrew a filter. Of eight runs beside a build job, one lost
+11,762 packets and one withdrew a filter; seven runs of the earlier build beside them did neither. That difference was not traced.
+
 ## Not built
 
 | Idea | Gain, computed | Why not |
