@@ -44,3 +44,8 @@ A query over its address's limit is dropped instead: forwarding it would make th
 
 - Replies in several datagrams, such as most `A2S_RULES`. Verified clients still reach the server for them.
 - Limits that filters lend to each other. One browser's query needs one reply at one filter, which an equal share always has room for.
+
+## Cost while unused
+
+`filter_benchmark`'s `flood_heavy` under Callgrind, with 200,000 sessions, takes 135.8 million instructions in `classify_batch` with the cache's hooks and 136.0 million without them.
+Five alternating timed runs on a busy machine differed by up to 35% within one build, so they resolve nothing. A session's packet reaches none of the hooks.
