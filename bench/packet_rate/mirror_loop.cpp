@@ -42,7 +42,7 @@ uint64_t run_mirror_loop(Site& site, std::unique_ptr<DatagramPort> mirror_port, 
                          const Channel& channel, WorkerHandle& handle) {
   TrackerHandle tracker_handle(handle, channel.worker_count, summary_port);
   const Secrets secrets;
-  TrackerSoftState soft_state;
+  TrackerSoftState soft_state(0, site.table);
   const auto worker = std::make_unique<TrackerWorker>(
       TrackerWorkerOptions{site.table, site.address_index, secrets, site.session_count}, soft_state.add_worker(),
       std::move(mirror_port),

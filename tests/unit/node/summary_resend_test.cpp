@@ -76,7 +76,7 @@ class SummaryResendTest : public testing::Test, public WorkerHandle {
   AddressIndex address_index{1000, {}, true};
   SessionTable table{{.max_sessions = 1000}};
   Secrets secrets;
-  TrackerSoftState soft_state;
+  TrackerSoftState soft_state{0, table};
   Network network;
   TrackerWorker worker{{table, address_index, secrets, 1000},
                        soft_state.add_worker(),

@@ -12,7 +12,8 @@ TEST(TrackerSoftState, SendsAllActiveFlowsAgainOnceAFailedConnectionHolds) {
   TestContext context;
   context.rules = &rule_set;
   context.other_filters = 0b110;
-  TrackerSoftState soft_state;
+  const SessionTable table({.max_sessions = 1000});
+  TrackerSoftState soft_state(0, table);
   soft_state.add_worker().active_flows.push({make_key(1), 20});
   const auto count_hint_lists = [&](NodeId filter) {
     return std::ranges::count(context.sent_messages[filter], Message{HintList{{{make_key(1), HintKind::kActiveFlow}}}});
@@ -30,7 +31,8 @@ TEST(TrackerSoftState, SendsAllActiveFlowsAgainOnceAFailedConnectionHolds) {
 TEST(TrackerSoftState, ProbesTheLinksAndResendsAnExpectedReplyForOneSecond) {
   TestContext context;
   context.other_filters = 0b110;
-  TrackerSoftState tracker;
+  const SessionTable table({.max_sessions = 1000});
+  TrackerSoftState tracker(0, table);
   const Hint hint{make_key(1), HintKind::kExpectedReply};
   const Message hint_list = HintList{{hint}};
   const Message probe = HintList{};

@@ -111,7 +111,7 @@ class TrackerWorkerTest : public testing::Test, public WorkerHandle {
   AddressIndex address_index{1000, {}, true};
   SessionTable table{{.max_sessions = 1000}};
   Secrets secrets;
-  TrackerSoftState soft_state;
+  TrackerSoftState soft_state{0, table};
   SimulatedPort::Network network;
   std::vector<std::unique_ptr<TrackerWorker>> workers;
   std::function<bool()> should_continue;
