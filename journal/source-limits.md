@@ -23,8 +23,10 @@ change their flow label. A bot that first provokes the pause with unfinished SYN
 During its first ten connections, a bot at 20 per second equals 200 players behind one address who come at 20 per second. No rule can hold the first to
 10 slots and admit the second. Three things tell them apart in practice, and each is used:
 
-- **Pace.** Players arrive at a few per second. At 5 per second and a burst of 5, the bot gets 7, and by calculation a NAT with random arrivals of one per
-  second meets a block about twice in a million joins.
+- **Pace.** Players arrive at a few per second. The limit is 5 per second with a burst of 5.
+  With a plain token bucket, a real client (node-minecraft-protocol) that was asked for 20 logins per second got 10 to 13, because on busy cores it made only 8 to 10 per
+  second and the bucket refilled meanwhile. A gap now repays its length times its fraction of the permitted gap, which gives such a bot 8. A rate of 3 per second would
+  have done the same, but blocked a NAT at 4 per second.
 - **History.** Players come at once only after a restart, and then their address has joined at the permitted pace before. That credit is its burst.
 - **Declaration.** A proxy has neither property, so it needs a rule.
 

@@ -11,6 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kCreditHalfLife = 2h;
+/// All who joined within a half-life can return at once.
+constexpr double kBurstPerCredit = 2;
 /// Each block within this time of the end of the previous one lasts twice as long.
 constexpr Duration kProbationDuration = 10min;
 constexpr uint32_t kDoublingCountMax = 6;
@@ -92,7 +94,7 @@ SourceLimiter::Rate& SourceLimiter::find_rate(const SessionKey& source, Instant 
   auto& line = rates_[reduce_to_range(source_hash, rates_.size())];
   if (const auto found = std::ranges::find(line, source_hash, &Rate::source_hash); found != line.end()) return *found;
   const auto get_value = [now](const Rate& rate) { return std::pair(rate.spent_until > now, rate.get_credit(now)); };
-  return *std::ranges::min_element(line, {}, get_value) = {source_hash, now, 0};
+  return *std::ranges::min_element(line, {}, get_value) = {source_hash, Instant{}, now, 0};
 }
 
 void SourceLimiter::charge_rate(const SessionKey& flow, const rules::CompiledService& service, Instant now) {
@@ -100,8 +102,13 @@ void SourceLimiter::charge_rate(const SessionKey& flow, const rules::CompiledSer
   Rate& rate = find_rate(source, now);
   const Duration cost = Duration(1min) / rules::get_source_flows_per_minute(service);
   rate.credit = rate.get_credit(now) + (rate.spent_until <= now ? 1 : 0);
-  rate.spent_until = std::max(rate.spent_until, now) + cost;
-  const Duration burst = cost * std::max<int64_t>(rules::get_source_burst(service), std::llround(rate.credit));
+  // A gap below the permitted one repays less than its length, so a source at twice the rate gets little more than its
+  // burst, while jitter around the rate costs nearly nothing.
+  const Duration gap = std::min(now - std::exchange(rate.last_flow_time, now), cost);
+  const auto unrepaid = std::chrono::duration_cast<Duration>(gap * (1 - std::chrono::duration<double>(gap) / cost));
+  rate.spent_until = std::max(rate.spent_until + unrepaid, now) + cost;
+  const Duration burst =
+      cost * std::max<int64_t>(rules::get_source_burst(service), std::llround(kBurstPerCredit * rate.credit));
   if (rate.spent_until - now <= burst) return;
   rate.credit = 0;
   Refusal* refusal = find_or_insert_refusal(source, flow);

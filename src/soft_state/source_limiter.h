@@ -44,6 +44,7 @@ class SourceLimiter {
  private:
   struct Rate {
     uint64_t source_hash;
+    Instant last_flow_time;
     Instant spent_until;
     /// A decaying count of the flows that came at the permitted pace, as of `spent_until`. It raises the burst, so that
     /// the players behind one address can all return after a restart of their server.

@@ -115,7 +115,7 @@ def test_bots_are_blocked_and_players_join(site: RoutedSite) -> None:
     server = start_peer(site.servers, "server", "serve")
     site.deploy_seawall("enforce")
     wait_until(lambda: "ready" in server.read_log())
-    nat = start_peer(site.internet, "nat", "join", TCP_SERVER, 0.22, *[NAT] * 200)
+    nat = start_peer(site.internet, "nat", "join", TCP_SERVER, 0.24, *[NAT] * 200)
     check_connection_limit(site)
     check_bots(site, server)
     check_spoofing(site)

@@ -1,5 +1,7 @@
 #include "soft_state/source_limiter.h"
 
+#include <random>
+
 #include "rules/formats/parser.h"
 #include "rules/lookup/rule_set.h"
 #include "tests/unit/soft_state/test_context.h"
@@ -94,12 +96,28 @@ class SourceLimiterTest : public testing::Test {
 };
 
 TEST_F(SourceLimiterTest, BlocksABotForLongerEachTime) {
-  EXPECT_EQ(count_admitted("192.0.2.1", 20 * 60, 50ms), 7);
+  EXPECT_EQ(count_admitted("192.0.2.1", 20 * 60, 50ms), 6);
   EXPECT_EQ(count_admitted("192.0.2.2", 3, 50ms), 3) << "another source";
-  EXPECT_EQ(count_admitted("192.0.2.1", 20 * 120, 50ms), 7);
-  EXPECT_EQ(count_admitted("192.0.2.1", 20 * 240, 50ms), 7);
+  EXPECT_EQ(count_admitted("192.0.2.1", 20 * 120, 50ms), 6);
+  EXPECT_EQ(count_admitted("192.0.2.1", 20 * 240, 50ms), 6);
   advance_time(11min);
-  EXPECT_EQ(count_admitted("192.0.2.1", 20 * 62, 50ms), 14) << "the first block after the probation takes 60 s";
+  EXPECT_EQ(count_admitted("192.0.2.1", 20 * 62, 50ms), 12) << "the first block after the probation takes 60 s";
+}
+
+TEST_F(SourceLimiterTest, BlocksASlowerBotWithinTenFlows) {
+  EXPECT_EQ(count_admitted("192.0.2.1", 100, 125ms), 8);
+  EXPECT_LE(count_admitted("192.0.2.2", 100, 140ms), 10);
+}
+
+TEST_F(SourceLimiterTest, AdmitsPlayersWhoArriveAtRandom) {
+  std::mt19937 random(1);
+  std::exponential_distribution<double> draw_gap(1);
+  for (int host = 1; host <= 20; ++host) {
+    const std::string source = fmt::format("192.0.2.{}", host);
+    for (int count = 0; count < 200; ++count) {
+      ASSERT_EQ(count_admitted(source.c_str(), 1, std::chrono::milliseconds(std::lround(1000 * draw_gap(random)))), 1);
+    }
+  }
 }
 
 TEST_F(SourceLimiterTest, AdmitsPlayersBehindOneAddressAndTheirReturnAtOnce) {
@@ -111,7 +129,7 @@ TEST_F(SourceLimiterTest, AdmitsPlayersBehindOneAddressAndTheirReturnAtOnce) {
 
 TEST_F(SourceLimiterTest, BlocksAConnectionFloodAtAnyService) {
   const int admitted_count = count_admitted("192.0.2.1", 800 * 15, 1250us, 7000);
-  EXPECT_GE(admitted_count, 250 / (1 - 250.0 / 800));
+  EXPECT_GE(admitted_count, 250);
   EXPECT_LE(admitted_count, 250 / (1 - 250.0 / 800) + 800 * 0.1);
 }
 
@@ -165,7 +183,7 @@ TEST_F(SourceLimiterTest, CountsAConnectionUntilItsSessionExpires) {
 TEST_F(SourceLimiterTest, ContinuesWithAnySingleTracker) {
   for (NodeId id = 0; id < 3; ++id) {
     for (TestContext& context : contexts_) context.usable_trackers = NodeSet().set(id);
-    EXPECT_EQ(count_admitted(fmt::format("192.0.2.{}", id + 1).c_str(), 20, 50ms), 7);
+    EXPECT_EQ(count_admitted(fmt::format("192.0.2.{}", id + 1).c_str(), 20, 50ms), 6);
     EXPECT_EQ(limiters_[id].get_block_count(), 1);
     EXPECT_EQ(limiters_[id].get_refused_source_count(), 1);
   }
