@@ -34,6 +34,9 @@ The simulator models the anycast as one router. Its first 100 seeds found that a
 `degraded` filters: only a filter with the same routers counted as its replacement. They also showed all nodes of a returning site loading from other sites,
 because the rule for waiting needed the primary's reply, which came last.
 
+Five later seeds showed filters that lapsed without a fault. The cause was in the model: it counts bytes in flight against a socket buffer of 256 bytes, which
+stalls any stream at 60 ms. The site scenarios now use 64 KB.
+
 ## Delays
 
 Declaring 60 ms for every link would blunt the flow control on short ones, so each node takes the minimum round trip of its polls per site over 2 to 4 s.

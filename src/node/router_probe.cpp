@@ -156,7 +156,12 @@ RouterProbe::RouterProbe(const ClusterConfig& cluster, const NodeConfig& node, c
   const bool has_shared_address = node.packet_address.address != node.bfd_ready_address.address &&
                                   !node.packet_address.address.is_loopback() &&
                                   node.packet_address.address.is_ipv4() == node.bfd_ready_address.address.is_ipv4();
-  if (node.role != Role::kFilter || !has_shared_address) return;
+  // Filters that differ in their port are on one machine, and have no common tunnel.
+  const auto has_other_port = [&](const NodeConfig& other) {
+    return other.role == Role::kFilter && other.packet_address.address == node.packet_address.address &&
+           other.packet_address.port != node.packet_address.port;
+  };
+  if (node.role != Role::kFilter || !has_shared_address || std::ranges::any_of(cluster.nodes, has_other_port)) return;
   implementation_ = std::make_unique<Implementation>(cluster, node, workers);
 }
 

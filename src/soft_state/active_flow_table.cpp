@@ -19,8 +19,9 @@ ActiveFlowTable::Decision ActiveFlowTable::add_report(const ActiveFlowReport& re
   const auto [service_id, compiled_service] = context.rules->find_service(report.key);
   if (compiled_service == nullptr) return Decision::kRefused;
   const bool is_fast = report.packets_per_second >= kFastPacketRateMin;
-  const size_t limit = (size_t{compiled_service->limits->max_active_flows} + context.usable_tracker_count - 1) /
-                       context.usable_tracker_count;
+  // The trackers at the server's site own all flows of a service.
+  const size_t owner_count = std::max(context.usable_tracker_count - context.remote_tracker_count, 1U);
+  const size_t limit = (compiled_service->limits->max_active_flows + owner_count - 1) / owner_count;
 
   const auto position = flows_.find(report.key);
   Flow* flow = position == flows_.end() ? nullptr : &position->second;

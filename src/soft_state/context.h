@@ -30,7 +30,8 @@ struct Context {
   NodeSet usable_trackers;
   uint32_t filters_in_use = 1;
   uint32_t usable_tracker_count = 1;
-  bool is_serving = false;  ///< False while the node is starting or draining.
+  uint32_t remote_tracker_count = 0;  ///< Those of them that are at other sites.
+  bool is_serving = false;            ///< False while the node is starting or draining.
   /// A worker uses over an eighth of a core. Routers spread the load evenly, so those of the other filters probably do
   /// too.
   bool has_busy_worker = false;

@@ -49,6 +49,8 @@ Scenario generate_site_scenario(uint64_t seed) {
   scenario.postpones_faults = true;
   scenario.background_session_count = 0;
   scenario.establishment_delay_max.reset();
+  // Bytes in flight occupy the socket's buffer, which TCP sizes for the link's delay.
+  scenario.socket_buffer_bytes = 65536;
   scenario.faults.clear();
   scenario.sessions.clear();
   draw_layout(scenario, random);

@@ -74,10 +74,18 @@ void SoftStateChannel::update_context(const WorkerState& state) {
   context_.now = read_clock();
   context_.rules = state.rules.get();
   context_.other_filters = context_.other_trackers = {};
+  std::string_view local_site;
   for (const NodeConfig& node : state.cluster->nodes) {
     (node.role == Role::kFilter ? context_.other_filters : context_.other_trackers).set(node.id, node.id != local_id_);
-    if (node.id == local_id_) is_filter_ = node.role == Role::kFilter;
+    if (node.id != local_id_) continue;
+    is_filter_ = node.role == Role::kFilter;
+    local_site = node.site;
   }
+  const auto is_remote_tracker = [&](const NodeConfig& node) {
+    return state.lease.usable_trackers[node.id] && !node.site.empty() && node.site != local_site;
+  };
+  context_.remote_tracker_count =
+      local_site.empty() ? 0 : std::ranges::count_if(state.cluster->nodes, is_remote_tracker);
   context_.used_filters = state.lease.used_filters;
   context_.usable_trackers = state.lease.usable_trackers;
   context_.filters_in_use = state.lease.filters_in_use;

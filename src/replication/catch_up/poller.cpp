@@ -144,6 +144,7 @@ const SiteHealth& Poller::get_site_health() {
       routed_nodes |= find_routed_nodes(nodes & filters) | find_routed_nodes(nodes & ~filters);
     }
     site_.backlogged_nodes = backlogged_nodes;
+    if (peers_.get_sites().is_anycast()) site_.starting_site_filters = find_starting_site_filters(routed_nodes);
   }
   const NodeSet candidates = prefer_at_each_site(ready_trackers, serving_trackers);
   NodeSet owners = candidates & ~find_partly_connected_trackers(candidates);
@@ -153,6 +154,23 @@ const SiteHealth& Poller::get_site_health() {
   }
   site_.usable_trackers = prefer_at_each_site(owners, candidates);
   return site_;
+}
+
+NodeSet Poller::find_starting_site_filters(const NodeSet& routed_nodes) const {
+  NodeSet running;
+  NodeSet eligible;
+  for (const NodeId filter : peers_.get_filters()) {
+    const Summary& summary = peers_.get_peer(filter).summary;
+    running.set(filter, peers_.is_reachable(filter) && !summary.is_draining);
+    eligible.set(filter, running.test(filter) && summary.is_eligible);
+  }
+  NodeSet filters;
+  for (const NodeSet& site : peers_.get_sites().list_sites()) {
+    const bool are_only_others_announced = (routed_nodes & running).any() && (routed_nodes & running & site).none();
+    if (are_only_others_announced && 2 * (eligible & site).count() < (running & site).count())
+      filters |= running & site;
+  }
+  return filters;
 }
 
 NodeSet Poller::prefer_at_each_site(const NodeSet& preferred, const NodeSet& fallback) const {

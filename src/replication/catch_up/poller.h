@@ -27,6 +27,7 @@ class Poller {
   const SiteHealth& get_site_health();
   /// Returns the part of SiteHealth::routed_nodes for `group`, the nodes of one role at one site.
   [[nodiscard]] NodeSet find_routed_nodes(const NodeSet& group) const;
+  [[nodiscard]] NodeSet find_starting_site_filters(const NodeSet& routed_nodes) const;
   /// Returns `preferred`, and the nodes of `fallback` at the sites that have none of those.
   [[nodiscard]] NodeSet prefer_at_each_site(const NodeSet& preferred, const NodeSet& fallback) const;
   /// Returns those of `trackers` that have not heard another one for a while. They would miss its flow summaries.

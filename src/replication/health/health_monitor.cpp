@@ -186,6 +186,12 @@ void HealthMonitor::update_join_request() {
 /// The first filters to recover wait briefly for the others, so that one does not receive the whole site.
 bool HealthMonitor::must_wait_for_other_filters() {
   if (!peers_.is_filter(peers_.get_local_id())) return false;
+  // The other sites carry this one's traffic meanwhile, so the wait may last as long as a load of the table.
+  constexpr Duration kSiteStartTimeout = std::chrono::seconds(30);
+  if (site_.starting_site_filters.value_or(NodeSet()).test(peers_.get_local_id()) &&
+      !clock_.poll_timer(eligible_since_, kSiteStartTimeout)) {
+    return true;
+  }
   const bool is_enough = 2 * site_.ready_filter_count >= site_.serving_filter_count ||
                          site_.eligible_filter_count == site_.serving_filter_count;
   return !is_enough && !clock_.poll_timer(eligible_since_, kDiscoveryTime);

@@ -158,6 +158,9 @@ struct SiteHealth {
   Version3Field<NodeSet> routed_nodes;
   /// See Summary::has_backlog.
   Version3Field<NodeSet> backlogged_nodes;
+  /// Under anycast: the filters at each withdrawn site where most running filters are not yet eligible, provided
+  /// that another site is announced.
+  Version3Field<NodeSet> starting_site_filters;
 };
 
 /// Only the previous release sends or uses it.

@@ -25,6 +25,7 @@ bool InsertGate::may_route_to_stale_filter() const {
   RouterSet declared_routers = 0;
   RouterSet ready_routers = 0;
   RouterSet used_routers = 0;
+  bool has_listed_router = false;
   bool has_stale_filter = false;
   bool has_silent_filter = false;
   for (const NodeId filter : peers_.get_filters()) {
@@ -36,10 +37,11 @@ bool InsertGate::may_route_to_stale_filter() const {
       continue;
     }
     used_routers |= routing.usable_routers;
+    has_listed_router |= routing.listed_routers != 0;
     declared_routers |= routing.listed_routers & ~routing.retired_routers.value_or(0);
     if (summary.health == Health::kReady) ready_routers |= routing.ready_routers;
   }
-  if (!has_stale_filter || declared_routers == 0) return false;
+  if (!has_stale_filter || !has_listed_router) return false;
   if (ready_routers != 0) {
     const RouterSet possible_routers = used_routers | (has_silent_filter ? declared_routers : 0);
     return !peers_.get_sites().is_anycast() && (possible_routers & ~ready_routers) != 0;

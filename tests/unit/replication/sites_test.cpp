@@ -165,6 +165,19 @@ TEST_F(SitesTest, PrimarySiteReturnsEmptyWithOneSnapshotFromAnotherSite) {
   EXPECT_EQ(remote_snapshot_count, 1);
 }
 
+TEST_F(SitesTest, FirstFilterOfAReturningSiteWaitsForHalfOfItsFilters) {
+  const size_t site = (get_primary_site() + 1) % kSiteCount;
+  const NodeId first = kFirstFilter + site;
+  kill_site(site);
+  cluster.run_for(4s);
+  start_site(site);
+  for (const NodeId id : {first + kSiteCount, first + 2 * kSiteCount}) cluster.get_node(id).can_load_rules = false;
+  EXPECT_FALSE(cluster.run_until([&] { return is_ready(first); }, 5s));
+  EXPECT_TRUE(cluster.get_node(first).get_status().is_member);
+  cluster.get_node(first + kSiteCount).can_load_rules = true;
+  EXPECT_TRUE(cluster.run_until([&] { return is_ready(first) && is_ready(first + kSiteCount); }));
+}
+
 TEST_F(SitesTest, TrackerOfASiteWithoutFlowsStaysInTheMirror) {
   for (int step = 0; step < 30; ++step) {
     for (const NodeId id : {0, 3}) cluster.get_node(id).replica.set_last_packet_time(cluster.now);

@@ -46,6 +46,12 @@ TEST_F(ActiveFlowTableTest, TrackersDivideTheLimitOfEachService) {
   EXPECT_EQ(report_flows(0, 100, 20, 0x1'0000), 0) << "an unprotected address";
 }
 
+TEST_F(ActiveFlowTableTest, TrackersAtOtherSitesTakeNoShareOfAService) {
+  context.usable_tracker_count = 6;
+  context.remote_tracker_count = 4;
+  EXPECT_EQ(report_flows(0, 6000, 20), 5000);
+}
+
 TEST_F(ActiveFlowTableTest, ReplacesOnlySlowOrSilentFlowsAndOnlyByFastOnes) {
   ASSERT_EQ(report_flows(0, 9900, 5), 9900);
   ASSERT_EQ(report_flows(10'000, 100, 4), 100);
