@@ -43,3 +43,10 @@ With a timeout of 120 s and a load of seconds, the case does not arise. The prom
 A node in a withdrawal backoff is not `ready`, so it has no grace period for a swap of the rules, and each activation restarted its wait. With rule
 changes more frequent than the wait, it never returned (seed 320197). The simulator had missed it, because its own timeout started again after a backoff.
 It is now only suspended, for 36 s in all.
+
+## Two livelocks of catch-up
+
+| Seed | Livelock | Rule |
+|---|---|---|
+| 340196 | Before a recovery view's first commit, its only backup followed a filter onto the abandoned branch, and reloaded each time | A voter takes a batch of an earlier view only from its primary, or from a node that has applied the view |
+| 361303 | A filter that needed a snapshot asked a slow voter for the log first, and left it for a faster filter before the refusal arrived | It tries the voters for 100 ms |

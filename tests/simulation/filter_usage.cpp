@@ -17,6 +17,15 @@ const Node* FilterUsage::find_reachable_holder(const Node& filter, Duration dura
   return holder == world_.nodes.end() ? nullptr : &*holder;
 }
 
+bool FilterUsage::returns_as_last_filter(const Node& filter) const {
+  const Duration down_time = get_down_time(filter);
+  return down_time + 1ms == world_.get_time() && down_time >= down_start_times_.at(filter.get_id()) + 500ms &&
+         std::ranges::all_of(world_.nodes, [&](const Node& node) {
+           return &node == &filter || !node.is_filter() ||
+                  (node.are_workers_running() && node.get_health() == Health::kDown);
+         });
+}
+
 std::optional<Finding> FilterUsage::classify_clock_stop(const Node& filter) const {
   if (!filter.has_unnoticed_clock_stop()) return std::nullopt;
   const Duration detection_end = filter.get_clock_stop_start() + world_.scenario.detection_time;
@@ -52,7 +61,8 @@ void FilterUsage::on_step() {
       signalled = std::max(signalled, router_.get_signalled_health(router, id));
       states_[id] = std::max(states_[id], compute_state(node, router));
     }
-    if (known == Health::kDown) down_times_[id] = world_.get_time();
+    if (known == Health::kDown && std::exchange(down_times_[id], world_.get_time()) + 1ms < world_.get_time())
+      down_start_times_[id] = world_.get_time();
     if (node.get_stall_end() <= world_.get_time()) running_times_[id] = world_.get_time();
     if (world_.get_time() < node.get_clock_stop_end()) running_times_[id] += 1ms;
     if (known == Health::kDown && (signalled == Health::kDown || world_.get_time() > running_times_[id] + 250ms)) {

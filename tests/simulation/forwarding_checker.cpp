@@ -60,6 +60,8 @@ void ForwardingChecker::on_event(const Node& node, const replication::Event& eve
 void ForwardingChecker::record_isolation(const Node& filter) {
   Isolation& isolation = isolations_.at(filter.get_id());
   if (!filter.is_loading()) isolation.load_start_time = world_.get_time();
+  // Limit 2: the last filter returns with the sessions that it has, even while it loads a snapshot.
+  if (filter.is_loading() && usage_.returns_as_last_filter(filter)) isolation.times.fill(world_.get_time());
   const auto has_no_ready_filter = [&](size_t router) {
     return router_.get_known_health(router, filter.get_id()) == Health::kDegraded &&
            std::ranges::none_of(world_.nodes, [&](const Node& node) {

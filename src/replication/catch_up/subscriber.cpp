@@ -110,7 +110,10 @@ bool Subscriber::try_voters_first(NodeId source) {
   if (!prefers_voter || loader_.get_donor()) return false;
   const Version& applied = store_.get_applied();
   if (std::exchange(refused_version_, applied) != applied) refusal_time_ = clock_.get_now();
-  return selector_.try_switch_to_voter() || clock_.is_recent(refusal_time_, kPeerTimeout);
+  const bool is_recent = clock_.is_recent(refusal_time_, kPeerTimeout);
+  // A filter leaves a slow voter for a faster node before that voter's refusal arrives, so it must not wait for one.
+  if (!is_recent && peers_.is_filter(peers_.get_local_id())) return false;
+  return selector_.try_switch_to_voter() || is_recent;
 }
 
 void Subscriber::start_snapshot(std::optional<NodeId> suggested_donor) {

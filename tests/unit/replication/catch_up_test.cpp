@@ -102,6 +102,23 @@ TEST_F(CatchUpTest, FilterLeavesMostRefreshesToATrackerThatSeesTheSameHits) {
   EXPECT_LT(cluster.get_node(3).get_status().counters.refreshes_reported, kSessionCount / 4);
 }
 
+// The filter leaves a voter for the faster filter before the voter's refusal arrives.
+TEST(SlowVoters, FilterThatNeedsASnapshotDoesNotKeepAskingForTheLog) {
+  TestCluster cluster(3, 2);
+  cluster.options.ring_bytes_max = 1024;
+  cluster.start_all();
+  for (const NodeId peer : {0, 1, 2, 4}) cluster.cut_link(3, peer);
+  cluster.get_node(3).routing = kUnrouted;
+  cluster.run_for(1s);
+  for (int count = 0; count < 20; ++count) ASSERT_EQ(cluster.insert_sessions(20, ProofLevel::kStrong), 20);
+  for (const NodeId voter : {0, 1}) cluster.kill_node(voter);
+  cluster.run_for(1s);
+  cluster.get_node(2).send_delay = 60ms;
+  cluster.cut_links.clear();
+  EXPECT_TRUE(
+      cluster.run_until([&] { return cluster.get_node(3).get_status().counters.snapshots_started == 2; }, 250ms));
+}
+
 TEST(LargeClusterTest, FilterSearchesForADonorAFewNodesAtATime) {
   TestCluster cluster(3, 40);
   cluster.start_all();
