@@ -1,0 +1,98 @@
+# One staged pipeline
+
+## Problem
+
+The shedder, the refusal cache and the quota of look-ups were three shortcuts. The shedder had a parser and a session look-up of
+its own, and every other packet became a `Packet` of 96 bytes and went through every matcher. The targets were 1.5 times the rate of
+6a3d1eb in `flood-heavy`, and 1.4 times in `player-heavy`. **Both are missed at the scenarios' own load**; [the limit](#the-limit) shows why.
+
+## Design
+
+One pass validates a batch and keeps a key and a few header fields for each packet. The shedder, a header screen and the refusal
+cache work on those, and only what remains is parsed again.
+
+The header screen is a bit set for each value of five fields. It never excludes a matching rule, and it denies only if a rule's
+conditions are all among those fields and every earlier rule is excluded. So reasons and rule counters are exact, for both
+families, which a prototype with a table of denied ports was not. A test compares it with the matchers on random rule sets.
+
+## Measuring
+
+| Machine | Use | Noise |
+|---|---|---|
+| Intel Xeon (model 207), shared with builds | Profiles of one filter at a third of the scenario's load | A run varies by 25%, so only shares of a profile count |
+| AMD EPYC (family 25), idle | Full-size runs; variants that alternate every 23 ms inside one run | Variants agree within 2% between filters |
+
+## What each change gained
+
+Nanoseconds per packet of the whole mix.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Keys instead of packets, and the header screen | Intel, `packet-rate`, flood mix, saturated | 130 | 126, within the noise |
+| The same | Parsing, rules, counting and output in the Intel profile of `player-heavy` | 71 | 39 |
+| Prefetching the table of unused challenge answers | Intel, the shedder's selection by flow, per shed packet | 35 | 20 |
+| Challenging from the refusal cache | Intel, admission and limiter functions, per challenge | About 220 | About 40 |
+| A table of the /8 networks that no rule lists | Intel, screening of IPv4 misses, per screened packet | 13 | 9 |
+| Reading every 400 µs under load, not 200 | AMD, variants, `flood-heavy`; `player-heavy` | 202; 327 | 188; 274 |
+| Batches of 1,024, not 256 | The same | 188; 278 | 188; 274 |
+| Prefetching buckets during the scan, not before it | The same | 185; 270 | 188; 274 |
+| The same | Intel, look-up in the profile of `player-heavy` | 29 | 23 |
+| Prefetching the flow cache inside the refusal loop | AMD, variants, `flood-heavy` | 188 | 188 |
+
+Dirty bits, sampled joins and displaced budgets are prefetched too; each was at most 2% of a scenario's profile, except the
+budgets with 6% under a carpet flood, and their gains were not measured apart.
+
+## What failed
+
+- **The first two versions were slower than the code that they replaced**: 167 to 181 against 140 to 145 ns, and then 165
+  against 153. The estimate was 80 instructions for the first pass, and GCC made 130. A helper that built a partial `Packet` for the
+  refusal cache cost 60 more. Loops over packed words, one for each family, repaired that.
+- The bitmap of listed sources was assumed to stay cached. Its one load was 57% of the screen, until a second pass read it.
+- At 12 blocks per range, a tenth of the unlisted sources fell through to the matchers. It now has 48, up to 2 MiB.
+- `packet-rate` was the wrong guide. It divides the budgets among 16 filters, so it challenges few SYNs. In `flood-heavy` every SYN
+  is challenged, which took 400 ns each.
+- Reads of 768 datagrams instead of 2,048, for the AMD's smaller L2 cache: 192 against 188 ns.
+- Reading every 800 µs gains 7% and 12% more, but leaves nothing of the delay bound of 1 ms.
+- `-march=x86-64-v3` for the packet path: medians of 113 against 114 ns for the flood mix, and 138 against 131 for players.
+- Splitting misses by their addresses changed the order in which a rule's rate limit saw them. The lists are merged again.
+
+## Full-size runs
+
+All under the lab of 0d5f259, alternating, on the AMD machine. The host delayed the last two `flood-heavy` runs by 191 and 74 CPU-seconds.
+
+| Scenario | Build | Mpps | Million per CPU-second | Delay p99, ms | Violations |
+|---|---|---|---|---|---|
+| `flood-heavy` | 6a3d1eb | 10.0 | 3.99, 4.12, 3.70 | 1.12, 0.70, 6.5 | None; 44 of P1; 967 of P1 and 39 of P4 |
+| | 0d5f259 | 10.0 | 4.24, 4.73, 4.19 | 2.2, 0.78, 1.5 | None |
+
+Only the run with 4.73 is lossless: 1.19 times the median of 6a3d1eb. The rates hide a difference. 6a3d1eb **sheds** 80 to 97% of the
+packets that it drops, because its workers exceed 85% of a core otherwise, and a shed SYN gets no challenge. 0d5f259 sheds 29 to 42%.
+
+## The limit
+
+Nanoseconds per packet on the AMD machine, at the scenarios' load, with 2 million sessions and no upgrade:
+
+| Part | `flood-heavy` | `player-heavy` | Bound by |
+|---|---|---|---|
+| Kernel | 57 | 117 | Copies, and 1 µs per received and 3.5 µs per sent message |
+| Wake-ups, beyond what the profiler sees | 13 | 35 | 25 to 27 µs each, at 1,800 to 2,100 per second |
+| Session look-up | 24 | 48 | Page walks: two thirds of it is the prefetch instruction |
+| Refusal cache, attempt records and answers | 21 | | Half of it is page walks |
+| Challenges | 10 | 2 | SipHash, which 6a3d1eb must be able to verify |
+| Validation and keys | 13 | 15 | Instructions |
+| Header screen | 8 | 2 | Instructions |
+| Admission | 10 | 28 | Page walks |
+| Counting, output and the rest | 21 | 41 | Instructions |
+| **Worker** | **177** | **288** | |
+| Other threads, with three cold rejoins, at full size | 42 | 84 | |
+
+1.5 times 3.99 million means 167 ns. The kernel, the wake-ups, the page walks of the table and the flow cache, and the other threads
+take 138 of those, which leaves 29 ns for logic that now takes 80. Twice the rate means 125 ns, below that floor.
+
+Ideas that remain, with gains estimated from the profiles:
+
+| Idea | Gain |
+|---|---|
+| Put a flow's line of the flow cache in the page of its bucket, so that one page walk serves both | Up to 10 ns in `flood-heavy` |
+| Warm restarts, which the scenarios turn off | About 25 ns |
+| At the first level of overload, shed only what the refusal cache cannot decide. Shedding `flood-heavy` now costs as much as classifying it (177 to 197 ns against 177 to 188), and a run that shed throughout failed 10 joins. | Joins, not time |
