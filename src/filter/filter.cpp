@@ -138,19 +138,27 @@ void Filter::admit_misses(const AdmissibleMisses& admissible, const rules::RuleS
     forwarded_indexes_.resize(2 * verdicts.size() + 1);
     challenged_indexes_.resize(forwarded_indexes_.size());
   }
-  // Equal verdicts follow each other, so their sums in memory would wait for each other. One word halves that chain.
+  // Equal verdicts follow each other, so their sums in memory would wait for each other. One word for packets and bytes
+  // halves that chain, and so does a second array for the odd indexes.
   constexpr uint64_t kOnePacket = uint64_t{1} << 32;  // Above the bytes of a batch.
-  std::array<uint64_t, 2 * kReasons.size()> sums{};
+  using Sums = std::array<uint64_t, 2 * kReasons.size()>;
+  Sums sums{};
+  Sums odd_sums{};
   const PacketHeader* const headers = result_headers_;
   uint32_t* forwarded_end = forwarded_indexes_.data();
-#pragma GCC unroll 2
-  for (size_t index = 0; index < verdicts.size(); ++index) {
+  const auto add_packet = [&](size_t index, Sums& target) __attribute__((always_inline)) {
     const Verdict verdict = verdicts[index];
-    sums[2 * static_cast<size_t>(verdict.reason) + static_cast<size_t>(verdict.is_observed)] +=
+    target[2 * static_cast<size_t>(verdict.reason) + static_cast<size_t>(verdict.is_observed)] +=
         kOnePacket + headers[index].ip_length;
     *forwarded_end = static_cast<uint32_t>(index);
     forwarded_end += static_cast<size_t>(verdict.is_forwarded());
+  };
+  for (size_t index = 0; index + 1 < verdicts.size(); index += 2) {
+    add_packet(index, sums);
+    add_packet(index + 1, odd_sums);
   }
+  if (verdicts.size() % 2 == 1) add_packet(verdicts.size() - 1, sums);
+  std::ranges::transform(sums, odd_sums, sums.begin(), std::plus());
   forwarded_count_ = forwarded_end - forwarded_indexes_.data();
   uint32_t* challenged_end = challenged_indexes_.data();
   challenged_count_ = sums[2 * static_cast<size_t>(Reason::kChallenged)] / kOnePacket;

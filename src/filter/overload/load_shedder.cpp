@@ -136,16 +136,20 @@ bool LoadShedder::update_miss_ratio(OverloadLevel level) {
          flags;
 }
 
-[[gnu::always_inline]] inline void LoadShedder::store_target_hash(size_t index) {
-  target_hashes_[index] = hash_target(batch_.get_destination_digest(index), {batch_.keys[index].key_bits},
-                                      static_cast<uint8_t>(batch_.headers[index].kind));
+[[gnu::always_inline]] inline uint64_t LoadShedder::store_target_hash(size_t index) {
+  return target_hashes_[index] = hash_target(batch_.get_destination_digest(index), {batch_.keys[index].key_bits},
+                                             static_cast<uint8_t>(batch_.headers[index].kind));
 }
 
 [[gnu::noinline]] void LoadShedder::select_by_service(const BatchContext& context) {
   IndexList& others = batch_.misses;
-  for (const size_t index : others) store_target_hash(index);
-#pragma GCC unroll 4
-  for (const size_t index : others) flooded_targets_.prefetch(target_hashes_[index]);
+  uint64_t flags = 0;
+  for (const size_t index : others) {
+    const uint64_t hash = store_target_hash(index);
+    flooded_targets_.prefetch(hash);
+    flags |= hash;
+  }
+  has_reflected_misses_ = (flags & kReflectedFlag) != 0;
   const size_t sampled_remainder = reduce_to_range(random_state_, kMissPeriod);
   PerPacket<bool> is_cached;
   unselected_.clear();
@@ -268,7 +272,9 @@ inline bool LoadShedder::select_miss(const ServiceCounter& counter, uint32_t sam
 
   IndexList& attempts = unselected_;
   IndexList reflected;
-  attempts.move_if(reflected, [this](size_t index) { return (target_hashes_[index] & kReflectedFlag) != 0; });
+  if (has_reflected_misses_) {
+    attempts.move_if(reflected, [this](size_t index) { return (target_hashes_[index] & kReflectedFlag) != 0; });
+  }
   for (const uint16_t index : reflected) hint_prefilter.prefetch(batch_.keys[index].hash);
 #pragma GCC unroll 4
   for (const uint16_t index : attempts) sketch.prefetch(batch_.keys[index].hash);

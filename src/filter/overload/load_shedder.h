@@ -54,7 +54,7 @@ class LoadShedder {
   void collect_kept_packets();
 
   uint64_t hash_target(uint32_t destination_digest, SlotState key, uint8_t tcp_flags) const;
-  void store_target_hash(size_t index);
+  uint64_t store_target_hash(size_t index);
   Address get_destination(size_t index) const { return batch_.get_addresses(index).second; }
   /// A packet whose address is not in enforce mode is kept, and gets no counter.
   std::span<const ServiceCounter> find_counters(const IndexList& indexes, const rules::RuleSet& rules);
@@ -84,6 +84,7 @@ class LoadShedder {
   uint64_t rule_version_ = 0;
 
   IndexList unselected_;
+  bool has_reflected_misses_ = false;
   PerPacket<ServiceCounter> service_counters_{};
   // By index in the batch.
   PerPacket<uint64_t> target_hashes_{};  ///< With kSynFlag and kReflectedFlag.
