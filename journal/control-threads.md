@@ -30,7 +30,7 @@ Each acts on another thread, so its gain shows there. The small copy has two fil
 
 | Change | Gain by itself |
 |---|---|
-| A pinned worker runs in real time, within a budget | Its wait for the core: 0.07 to 0.01 cores in the small copy. No CPU time. |
+| A pinned worker runs in real time, within a budget | Its wait for the core: 0.07 to 0.01 cores in the small copy. It saves no CPU time: there the worker went from 0.33 to 0.345 cores, and at full size from 2,200 to 2,900 context switches per second. |
 | Replication reads every 10 ms from an eighth of a core on, instead of every 7 ms from half | 0.10 to 0.045 cores in the small copy. At full size 0.04, after allowing 200 ns for each change less. |
 | The handover keeps 50,000 flows per second, and its interval grows with the age of the route change | 0.176 cores in the full-size upgrade; 0.08 to 0.05 in the small copy |
 

@@ -2,7 +2,8 @@
 
 ## Problem
 
-One full-size run of `player-heavy` on an idle machine had one session of 25 million that was 468 ms late. Every stage's delay was normal.
+One full-size run of `player-heavy` on an idle machine had one session of 25 million that was 468 ms late. Its report was not kept, so the cause below
+is inferred from that number and a reproduction.
 
 A timer was the first guess: a resent summary or a refused submission. Those carry hundreds of sessions each, so they cannot delay exactly one.
 The number pointed at the lab instead. It probes a join after 250 ms, and 200 ms after a failed probe the player exchanges further packets.
