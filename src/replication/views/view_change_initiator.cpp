@@ -255,7 +255,8 @@ std::optional<ViewPlan> ViewChangeInitiator::run_fetch() {
   const Peer& source = peers_.get_peer(*source_);
   // A voter can lead instead of this one. Any other source would be chosen again, and its transfer could restart.
   const Duration stall_timeout = peers_.is_voter(*source_) ? kStallTimeout : loader_.compute_stall_timeout();
-  if (source_ == peers_.get_local_id() || !source.summary.applied.is_set() ||
+  const bool has_restarted = source.summary.incarnation != answers_.at(*source_).summary.incarnation;
+  if (source_ == peers_.get_local_id() || has_restarted || !source.summary.applied.is_set() ||
       clock_.has_elapsed(source.summary_time, kResponseTimeout) ||
       clock_.has_elapsed(std::max(phase_time_, loader_.get_progress_time()), stall_timeout)) {
     abort();

@@ -74,6 +74,18 @@ TEST(Campaign, SitesKeepThePromises) {
   EXPECT_LT(result.invalid_run_count, 30);
 }
 
+// The source of a recovery loses power and its newest batches while the candidate fetches them.
+TEST(Campaign, RecoveryDoesNotWaitForASourceThatHasRestarted) {
+  expect_no_violation(extend_scenario(generate_scenario(410'751), true), "power-loss {0} start=5136");
+}
+
+// Expected to fail: a known issue of the README. Filter 4 loses many messages from voters 0 and 1, and prefers them to
+// voter 2, which trails them but has the session.
+TEST(Campaign, FilterWithLossyUpstreamsTakesASessionFromASlowerVoter) {
+  const Findings findings = Simulation(extend_scenario(generate_scenario(401'299), true)).run_scenario().findings;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_violation(findings)), "has_violation");
+}
+
 TEST(Campaign, OutdatedVolumeThatReturnsFirstLosesNoSessionAcrossRestarts) {
   for (const uint64_t seed : {11'855, 11'893, 13'154})
     expect_no_violation(extend_scenario(generate_scenario(seed), true), "hide-volume {2}");
