@@ -42,3 +42,17 @@ The exemption is a rule action and no key of the limits, because rules already m
 
 Sessions outlast their connections by 15 minutes, so they are no measure. Counting only the server's FIN or RST would resist a bot that forges its own, but a
 client that crashes sends a RST and gets no answer, and would have been locked out for that long. So a RST of either side counts. Trackers look for them only while some limit states `source_max_connections`.
+
+## Results
+
+Three trackers and three filters behind BIRD, with node-minecraft-protocol as client and as a server of 100 slots, on three busy cores:
+
+| Clients | Logins |
+|---|---|
+| A bot that is asked for 20 per second, three runs | 8, 7 and 7 of 160, and named by an event after 1.0 to 1.4 s |
+| 20 players beside each bot | All |
+| One NAT address, at 4 per second | 200 of 200 |
+| An exempt proxy, at 8 per second | 200 of 200. At 40 per second the client was too slow for its own timeout, and the filters dropped none of its packets. |
+
+The client needs 533 MB, so the suite has a small one of its own. While no source is refused, the gate adds 0.2% to the instructions of `flood_heavy` in
+`filter_benchmark`, counted by callgrind. Timings on that machine varied by 20% between runs and showed nothing.
