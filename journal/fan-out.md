@@ -34,3 +34,7 @@ Filters also subscribe only to the trackers without a vote if those outnumber th
 
 With two voters paused, both still saturate the 3 cores. They were `ready` again 5.0 and 4.2 s after the voters resumed.
 Soft state still connects all pairs of filters, and took 0.8 cores while idle.
+
+`scale-nodes` still fails (commit 5e998df, 32 cores, one run). The cluster starts, but its 64 filters saturate their 19 cores from the ramp on. Sessions were late from 12 s,
+810,000 packets were dropped, and one filter stayed in use while it was 20 s behind. It is unknown whether that filter would have found a replacement with 16 polls instead of 4:
+a replacement must answer within 100 ms, which a saturated filter may not.

@@ -34,7 +34,7 @@ The simulator models the anycast as one router. Its first 100 seeds found that a
 `degraded` filters: only a filter with the same routers counted as its replacement. They also showed all nodes of a returning site loading from other sites,
 because the rule for waiting needed the primary's reply, which came last.
 
-Five later seeds showed filters that lapsed without a fault. The cause was in the model: it counts bytes in flight against a socket buffer of 256 bytes, which
+Six later seeds showed lapses and stalls, four of them without a fault. The cause was in the model: it counts bytes in flight against a socket buffer of 256 bytes, which
 stalls any stream at 60 ms. The site scenarios now use 64 KB.
 
 ## Delays
@@ -43,6 +43,14 @@ Declaring 60 ms for every link would blunt the flow control on short ones, so ea
 Only timeouts that affect speed grow by it. The lease of 120 ms does not, because P1 rests on it.
 
 The site is read from the roster's descriptor, which release 0.1.0 already stores as opaque JSON, so no format changes.
+
+## Results
+
+`three-sites` at full size (commit 5e998df, 32 cores, one run) had no violation, drop or disconnection with 25 million sessions and 20 Mpps, and a propagation of at most 202 ms.
+It missed its bound on the pause in new sessions, with 1,006 ms, just after the farthest site was cut off. The cause is not known.
+
+One of 900 simulated runs, seed 5568 of `--sites`, took over 250 ms from a submission to its establishment without a fault. Its chunks of 128 bytes leave the log window
+4 entries per round trip, which is the probable cause.
 
 ## Routers that the nodes cannot see
 
