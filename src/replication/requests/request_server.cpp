@@ -23,6 +23,11 @@ RequestServer::RequestServer(Core& core, RuleCoordinator& rules)
 void RequestServer::handle_request(NodeId source, const Request& request) {
   const auto job = std::ranges::find(jobs_, request.token, [](const Job& known) { return known.request.token; });
   if (job == jobs_.end()) return jobs_.push_back({source, request, clock_.get_now(), clock_.get_now()});
+  // Later decisions may have counted on a node whose grant has lapsed, so that grant is decided again.
+  if (std::holds_alternative<request::Drain>(request.operation) && job->result &&
+      job->result->outcome == RequestOutcome::kSucceeded && clock_.has_elapsed(job->activity_time, kPeerTimeout)) {
+    job->result.reset();
+  }
   job->activity_time = clock_.get_now();
   if (job->result) outbox_.send(source, Response{request.token, *job->result});
 }

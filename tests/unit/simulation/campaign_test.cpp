@@ -79,12 +79,22 @@ TEST(Campaign, RecoveryDoesNotWaitForASourceThatHasRestarted) {
   expect_no_violation(extend_scenario(generate_scenario(410'751), true), "power-loss {0} start=5136");
 }
 
-// Expected to fail: a known issue of the README. Filter 4 loses many messages from voters 0 and 1, and prefers them to
-// voter 2, which trails them but has the session.
-TEST(Campaign, FilterWithLossyUpstreamsTakesASessionFromASlowerVoter) {
-  const Findings findings = Simulation(extend_scenario(generate_scenario(401'299), true)).run_scenario().findings;
+// Lossy links delay the repeated request of a filter whose grant was lost.
+TEST(Campaign, LapsedGrantOfAStopIsDecidedAgain) {
+  expect_no_violation(extend_scenario(generate_scenario(420'209), true), "lossy-links {0,1,5,6} start=5627");
+}
+
+/// Marks `seed` as expected to fail: a known issue of the README.
+void expect_known_violation(uint64_t seed) {
+  const Findings findings = Simulation(extend_scenario(generate_scenario(seed), true)).run_scenario().findings;
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_violation(findings)), "has_violation");
 }
+
+// Filter 4 loses many messages from voters 0 and 1, and prefers them to voter 2, which trails them but has the session.
+TEST(Campaign, FilterWithLossyUpstreamsTakesASessionFromASlowerVoter) { expect_known_violation(401'299); }
+
+// The idle timeout is 1 s, and no filter is ready for 1.6 s after a power loss, so the hold starts that much later.
+TEST(Campaign, SessionExpiresWithinItsBoundAfterASlowRestartOfTheSite) { expect_known_violation(427'854); }
 
 TEST(Campaign, OutdatedVolumeThatReturnsFirstLosesNoSessionAcrossRestarts) {
   for (const uint64_t seed : {11'855, 11'893, 13'154})
