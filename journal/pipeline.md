@@ -68,6 +68,39 @@ All under the lab of 0d5f259, alternating, on the AMD machine. The host delayed 
 Only the run with 4.73 is lossless: 1.19 times the median of 6a3d1eb. The rates hide a difference. 6a3d1eb **sheds** 80 to 97% of the
 packets that it drops, because its workers exceed 85% of a core otherwise, and a shed SYN gets no challenge. 0d5f259 sheds 29 to 42%.
 
+## Other traffic and paths
+
+On the Intel machine, against 1ebc595. Saturated, in nanoseconds per packet, with the medians of four alternating runs. Here the
+kinds of packets alternate at random, few SYNs are challenged, and only 0d5f259's benchmark answers a challenge.
+
+| `packet-rate` case | 1ebc595 | 0d5f259 |
+|---|---|---|
+| Flood mix; player mix | 137; 180 | 146; 170 |
+| novagrid's mix; the same while shedding | 164; 186 | 182; 177 |
+| UDP at all servers; the same while shedding | 250; 158 | 248; 149 |
+| UDP at ten servers, shedding | 103 | 116 |
+| Reflection of 1,400 bytes; players of 1,000 bytes | 283; 373 | 280; 387 |
+
+So **at saturation the pipeline gains nothing**, and shedding a narrow flood is slower, because every packet is now validated and
+counted in one place. One pass less and a second chain of sums then took 4 of those 13 ns back.
+
+One filter at a third of the load, one run each, in million packets per CPU-second. All missed the delay bound on that busy machine:
+
+| Traffic | 6a3d1eb | 102c95e |
+|---|---|---|
+| `speed/carpet-flood` | 2.46 | 2.52 |
+| `speed/pulsed-flood` | 2.93 | 3.17 |
+| 18.8 Gbit/s of reflection, half of a filter's share of 600 Gbit/s | | 0.52 cores, no packet of a session lost, p99 of 9 ms |
+
+The per-packet path did not change beyond the noise. Mpps per core, three alternating runs, with 130,000 sessions in conntrack:
+
+| Work | conntrack | AF_XDP, 1ebc595 | AF_XDP, 0d5f259 | Its bare loop | Sockets, 0d5f259 |
+|---|---|---|---|---|---|
+| Drop | 0.72, 0.91, 0.76 | 0.90, 1.05, 0.95 | 0.86, 1.00, 0.95 | 1.08, 1.16, 0.96 | 0.54, 0.60, 0.58 |
+| Forward | 0.60, 0.61, 0.50 | 0.52, 0.51, 0.48 | 0.56, 0.55, 0.52 | 0.59, 0.53, 0.54 | 0.27, 0.31, 0.22 |
+
+The bare loop reaches 1.4 and 0.9 times conntrack there, so no filter reaches 1.8 and 1.3 [on veth](per-packet-path.md#the-limit).
+
 ## The limit
 
 Nanoseconds per packet on the AMD machine, at the scenarios' load, with 2 million sessions and no upgrade:
