@@ -4,7 +4,7 @@
 
 The shedder, the refusal cache and the quota of look-ups were three shortcuts. The shedder had a parser and a session look-up of
 its own, and every other packet became a `Packet` of 96 bytes and went through every matcher. The targets were 1.5 times the rate of
-6a3d1eb in `flood-heavy`, and 1.4 times in `player-heavy`. **Both are missed at the scenarios' own load**; [the limit](#the-limit) shows why.
+6a3d1eb in `flood-heavy`, and 1.4 times in `player-heavy`. **The first is missed, and the second is not shown**; [the limit](#the-limit) shows why.
 
 ## Design
 
