@@ -39,8 +39,8 @@ Nanoseconds per packet of the whole mix.
 | The same | Intel, look-up in the profile of `player-heavy` | 29 | 23 |
 | Prefetching the flow cache inside the refusal loop | AMD, variants, `flood-heavy` | 188 | 188 |
 
-Dirty bits, sampled joins and displaced budgets are prefetched too; each was at most 2% of a scenario's profile, except the
-budgets with 6% under a carpet flood, and their gains were not measured apart.
+Dirty bits and sampled joins are prefetched too; their gains were not measured apart. Two reads still wait for memory under a
+carpet flood: a budget that is not in its first three slots (6% of the profile), and the map of IPv6 servers (3%).
 
 ## What failed
 

@@ -59,12 +59,6 @@ class BudgetTable {
     prefetch_memory(first_slot + 2);
   }
 
-  /// The second step: a budget that is not in its first slot needs the other slots too, and so do the two after it.
-  static void prefetch_probes(const Budget* first_slot, uint64_t key) {
-    if (first_slot->key.load(std::memory_order_relaxed) == key) return;
-    for (size_t offset = 3; offset < kProbeCount + 2; ++offset) prefetch_memory(first_slot + offset);
-  }
-
   /// `key` is not 0, and `first_slot` is always the same for it: a result of locate_budget, or up to 8 slots later.
   static Budget& find_or_insert(Budget* first_slot, uint64_t key, BucketTime now, uint32_t load_epoch) {
     if (first_slot->key.load(std::memory_order_relaxed) == key) [[likely]] {
