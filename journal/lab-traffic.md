@@ -170,3 +170,57 @@ Two filters of 6a3d1eb under 2.8 Mpps from one thread, 8 s per run, alternating;
 The order stays. Players at the head of a batch would find room in an overflowing queue more often than on a real link, which
 would flatter every overload scenario. The delay is an upper bound, and only spreading the bursts over the batch interval would
 remove the lab's part. That costs the lab and the filters a wake-up per burst, and was not tried.
+
+## Taking the lab out of the added delay
+
+That decision was reversed, because a third position is neither the best nor the worst: a player's batch now leaves at a random
+position among the thread's bursts, and so meets the queues that an attack packet meets. Two more causes turned up. Each thread
+slept for one interval from its own last batch, so the threads drifted and their bursts at times coincided; they now take turns on
+a fixed grid. And the budget check, BFD and the status polls could run on a filter's core; they no longer can.
+
+`novagrid`'s rates with 5 million sessions and no fault, on an idle 32-core machine without AVX-512, 8 s per run, alternating,
+with the same nodes (1bc8ed5, whose workers already preempt other threads):
+
+| Lab | Delay p50, ms | p99, ms | Million packets per filter CPU-second |
+|---|---|---|---|
+| Before | 0.37 (the host took CPU time), 0.19, 0.20 | 19.5, 0.78, 0.78 | 1.96, 2.30, 2.28 |
+| All three changes | 0.16, 0.17, 0.17 | 0.77, 0.93, 0.74 | 2.24, 2.21, 2.21 |
+| Only the grid | 0.17 | 0.61 | 2.32 |
+| Only the random position | 0.18 | 0.91 | 2.28 |
+| Only the cores | 0.19 | 0.70 | 2.41 |
+
+So at full size the lab's part of the median was small, and its part of the p99 is within the noise: 16 filters divide each
+thread's bursts. It matters in small copies. With two filters and two threads on a busy machine, the p50 fell from 0.45, 0.41 and
+0.42 ms to 0.38 in all three runs, and the p99 from 1.76, 1.41 and 1.44 to 1.02, 1.15 and 1.09. The filters' rate falls by about 3%,
+presumably because a more even flood wakes them more often. Compare builds only under one lab.
+
+The status polls were a wrong guess: on loopback they use no TLS. The 13 ms that a filter spent once per second outside its worker
+were its own traffic report.
+
+## Toward 120 Mpps
+
+One thread at `full-attack`'s share, 8 Mpps, on a busy machine: 47% in `sendmmsg` (13% allocating and zeroing pages, 5% copying),
+15% writing floods, 25% players and answered half-open flows, and 12% in the other threads. No other item is above 3%.
+
+| Attempt | Result |
+|---|---|
+| A denied burst goes into kernel pages once, and to 16 filters by `sendfile`; by `tee` and `splice` | 4.4 to 4.7; 3.7 to 4.4 µs per kernel packet instead of 5.0. A kernel packet of only 1 KiB costs 2.6 to 2.9. That is at most 5% of the lab, and it also makes the filter's receive call 12% cheaper. Dropped. |
+| `FloodWriter` restores only the templates that an IPv6 packet has overwritten | Slower: 9.6% of the profile instead of 5.6%. Dropped. |
+| The threads' arrival counts are summed once, not once per budget, and idle budgets are skipped | Kept. The sum grows with the threads. |
+| Packets for a server skip the parser that looks for challenges | Kept; about 1% |
+
+On the machine without AVX-512, ten threads sent 80.5 Mpps on 9.5 cores, and eleven sent 111 Mpps on 10.7.
+
+## Rates of changes after the longer refresh interval
+
+A refresh now lasts 0.57 to 0.63 timeouts, which took `novagrid` to 252,000 changes per second, below its minimum of 300,000.
+Shorter timeouts restore the rates without changing a packet; two scenarios also needed more keepalives. The estimates come from a
+model of joins and keepalives, and the measurements from one full-size run of 5e998df.
+
+| Scenario | Timeout; keepalive, s | Thousand changes per second: minimum | Estimate without; with the change | Measured |
+|---|---|---|---|---|
+| `novagrid` and its variants | 120 to 100 | 300 | 272; 347 | |
+| `scale-sessions` | 240 to 160 | 300 | 73; 419 | 419, passed |
+| `scale-changes` | 30 to 26 | 1,200 | 1,071; 1,286 | 1,243, passed |
+| `scale-active-sessions` | 18 to 15; 12 to 11.5 | 2,000 | 1,710; 2,126 | |
+| `scale-nodes` | 24 to 18; 16 to 14 | 300 | 240; 342 | Failed: 64 filters saturated their 19 cores, and lost packets |

@@ -90,3 +90,44 @@ So the scenario needs a link of about 0.5 Mpps, six times what this network carr
 
 The nodes' own links were not the limit. Their logs prove no compliance, but show no fault: in each run only two nodes ever reported that they were not
 current, and in the second one four killed filters and a killed backup were `ready` again. No run on separate machines has checked the promises for 72 nodes at this load.
+
+## Agents
+`seawall-lab agent` plays the router and the next hop on each machine, so BFD and fast floods cross no link, and the rest is batched.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Where do the sessions and the records live? | In the lab, as before | Beside the filters: a power loss would destroy the evidence. |
+| Transport | TCP, reset after 300 ms of silence. A round trip above 50 ms counts as a stall. | UDP with sequence numbers: each lost datagram takes 30 samples along and makes the run invalid, and this network loses 0.06% at best. |
+| Encoding | Each datagram without its trailing zeros and the prefix that it shares with the previous one: about 40 bytes | Descriptors are as short, but the return path must carry the real bytes, or a changed packet would go unnoticed. |
+| Clocks | Only the lab's. A packet's arrival is when its relay reaches the lab. | Timestamps at the agents need offsets and error bounds, and only `added_delay_ms` would gain. |
+| A dead machine | Its agent's silence takes its nodes out of use | BFD across the link, which failed under load. The price is that losses are excused for 300 ms longer. |
+
+`tests/interop/agent_site.py` gives each node a network namespace and cycles the power of each period's nodes. With
+`scale-machines`' whole load for 135 s, but 16 filters and 4 trackers on 4 cores, one run passed: no violation in 3.1 million P1
+samples, propagation at most 42 ms, and 337 ms of loss when four filters lost power. The lab's link carried 10,500 TCP segments per
+second in both directions together. That is about 525 per agent, so 72 agents should need about 38,000, half of what the test network
+carries. 72 nodes have not run, because they need an idle 32-core machine. Run them in namespaces first:
+
+```sh
+PYTHONPATH=tests/system python3 tests/interop/agent_site.py scenarios/scale-machines.toml 8 64
+```
+
+### The question for separate machines
+Do the promises hold for 64 filters and 8 trackers through a power loss, a partition and an upgrade, when each node has its own
+kernel, disk and clock, and the links have real delay and loss? Namespaces share all of those. With `hosts` listing the nodes'
+machines, the lab at `LAB`, and the directory `site` copied to every machine:
+
+```sh
+seawall init site --hosts hosts --protect 198.18.0.0/15 --mode enforce --router 127.0.0.1:7301 --next-hop 127.0.0.1:7302
+sed -Ei 's/^(udp|tcp) = ".*"/\1 = "20s"/' site/rules.toml
+# On each machine, and again after its power loss:
+seawall-lab agent --cluster site --listen "$ADDRESS:7300" --lab "$LAB" &
+seawall "$ROLE" --name "$NAME" --cluster site &
+# On the lab's machine:
+seawall-lab run scenarios/scale-machines.toml --cluster site --agent-port 7300 --seed "$RANDOM" --report report.json
+```
+
+When the lab prints `filter-crashes`, cut the power of `filter-1` to `filter-4`; at `primary-crash`, that of `tracker-1`. Restart them
+within 5 s. For the partition and the upgrade, run `scenarios/scale-machines-upgrade.toml` in the same way; its header gives the times.
+The smallest cluster that answers this has 41 machines: 32 with two filters each, 8 trackers and the lab. Put each period's nodes
+on machines that have no others.

@@ -219,6 +219,7 @@ MirrorImpairment read_impairment(const Section& section, const std::vector<NodeC
 void read_mirror(const Section& section, const std::vector<NodeConfig>& nodes, MirrorSettings& mirror) {
   section.read("position", mirror.position, kMirrorPositionNames);
   section.read("split_directions", mirror.splits_directions);
+  section.read("thin", mirror.is_thinned);
   section.read("truncate", mirror.truncates);
   for (const Section& entry : section.get_sections("impairment")) {
     mirror.impairments.push_back(read_impairment(entry, nodes));

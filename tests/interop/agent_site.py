@@ -37,6 +37,9 @@ class AgentSite:
             *("init", self.cluster_directory, "--hosts", hosts_path, "--protect=198.18.0.0/15", "--mode=enforce"),
             *("--router=127.0.0.1:7301", "--next-hop=127.0.0.1:7302"),
         )
+        # A decrease to a scenario's idle timeouts would apply only after the run.
+        rules_path = self.cluster_directory / "rules.toml"
+        rules_path.write_text(re.sub(r'^(udp|tcp) = ".*"', r'\1 = "20s"', rules_path.read_text(), flags=re.MULTILINE))
         self.lab = Namespace(directory, cleanup)
         self.lab.run_script(f"ip link add bridge0 up type bridge; ip address add {LAB_ADDRESS}/16 dev bridge0")
         self.machines = {name: Namespace(directory, cleanup) for name in names}

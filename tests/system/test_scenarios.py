@@ -145,6 +145,16 @@ def test_link_fault_scenario(tmp_path: Path, name: str) -> None:
 
 
 @pytest.mark.long
+def test_three_sites(tmp_path: Path) -> None:
+    run_lab(tmp_path, read_scenario("three-sites-small"))
+
+
+@pytest.mark.long
+def test_thinned_mirror(tmp_path: Path) -> None:
+    run_lab(tmp_path, read_scenario("thinned-mirror"))
+
+
+@pytest.mark.long
 def test_warm_restarts(tmp_path: Path) -> None:
     scenario_text = read_scenario("single-survivor").replace("[cluster]\n", "[cluster]\nwarm_restarts = true\n")
     assert "warm_restarts" in scenario_text

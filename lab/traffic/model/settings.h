@@ -187,6 +187,7 @@ struct MirrorSettings {
   MirrorPosition position = MirrorPosition::kAfterFilters;
   bool splits_directions = true;  ///< The two directions of a flow are hashed to trackers independently.
   bool truncates = true;          ///< Copies keep only their first 120 bytes.
+  bool is_thinned = false;        ///< As by `seawall mirror`.
   std::vector<MirrorImpairment> impairments;
 };
 

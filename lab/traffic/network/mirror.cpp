@@ -9,18 +9,37 @@ void Mirror::begin_batch() {
     if (!impairments[index].schedule.is_active(context_.time)) continue;
     active_impairments_.push_back({&impairments[index], &copy_counts_[index]});
   }
-  delayed_copies_.run_due(context_.now, [&](const DelayedCopy& copy) { send_copy(copy.tracker, copy.frame); });
+  delayed_copies_.run_due(context_.now,
+                          [&](const DelayedCopy& copy) { send_copy(copy.tracker, copy.frame, copy.marker); });
 }
 
-bool Mirror::copy_packet(const Frame& frame) {
+thinning::PacketFacts Mirror::describe_packet(const Frame& frame) {
+  const bool is_tcp = frame.flow.is_tcp;
+  // The lab's streams do not advance, so every segment acknowledges the other direction's exactly.
+  return {.time_ms = context_.timestamp,
+          .random = static_cast<uint32_t>(context_.random.draw()),
+          .direction = static_cast<uint32_t>(frame.direction),
+          .is_syn = is_tcp && frame.message <= Message::kAccept,
+          .is_fin_or_reset = is_tcp && (frame.message == Message::kFin || frame.message == Message::kReset),
+          .has_data = is_tcp && has_tcp_payload(frame.message)};
+}
+
+bool Mirror::copy_packet(const Frame& frame, ThinningState* state) {
+  if (state == nullptr) return route_copy(frame, {});
+  const thinning::Marker marker = thinning::select_copy(state->flow, describe_packet(frame));
+  if (marker.weight != 0) state->is_latest_copy_sent = route_copy(frame, marker);
+  return state->is_latest_copy_sent;
+}
+
+bool Mirror::route_copy(const Frame& frame, thinning::Marker marker) {
   const NodeId tracker = context_.select_tracker(frame.flow, frame.direction);
   if (tracker == kNoRoute) return false;
-  if (!active_impairments_.empty()) return send_impaired(tracker, frame);
-  send_copy(tracker, frame);
+  if (!active_impairments_.empty()) return send_impaired(tracker, frame, marker);
+  send_copy(tracker, frame, marker);
   return true;
 }
 
-bool Mirror::send_impaired(NodeId tracker, const Frame& frame) {
+bool Mirror::send_impaired(NodeId tracker, const Frame& frame, thinning::Marker marker) {
   Duration delay{};
   unsigned copy_count = 1;
   for (const auto& [impairment, seen_count] : active_impairments_) {
@@ -37,16 +56,18 @@ bool Mirror::send_impaired(NodeId tracker, const Frame& frame) {
   }
   for (; copy_count > 0; --copy_count) {
     if (delay == Duration::zero()) {
-      send_copy(tracker, frame);
+      send_copy(tracker, frame, marker);
     } else {
-      delayed_copies_.schedule(context_.now + delay, {tracker, frame});
+      delayed_copies_.schedule(context_.now + delay, {tracker, frame, marker});
     }
   }
   return delay == Duration::zero();
 }
 
-void Mirror::send_copy(NodeId tracker, const Frame& frame) {
-  uplink_.send(tracker, frame, context_.settings.mirror.truncates);
+void Mirror::send_copy(NodeId tracker, const Frame& frame, thinning::Marker marker) {
+  const MirrorSettings& settings = context_.settings.mirror;
+  uint8_t* datagram = uplink_.send(tracker, frame, settings.truncates);
+  if (settings.is_thinned) std::memcpy(datagram + kVxlanHeaderSize + thinning::kMarkerOffset, &marker, sizeof(marker));
   context_.count(Counter::kTrackerPackets);
 }
 

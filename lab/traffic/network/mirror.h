@@ -4,6 +4,7 @@
 
 #include "lab/traffic/model/pacing.h"
 #include "lab/traffic/network/uplink.h"
+#include "packet/mirror_thinning.h"
 
 namespace seawall::lab {
 
@@ -22,6 +23,12 @@ struct HandshakeCopies {
   }
 };
 
+/// What a thinned mirror remembers of one flow. Zero is a flow without a packet.
+struct ThinningState {
+  thinning::FlowState flow;
+  bool is_latest_copy_sent;
+};
+
 /// Copies packets to the trackers that the routes name, with the scenario's impairments.
 class Mirror {
  public:
@@ -30,11 +37,12 @@ class Mirror {
   /// Selects the impairments of this batch, and sends the delayed copies that are due.
   void begin_batch();
 
-  /// Returns true if the copy is sent in this batch: it is neither lost nor delayed.
-  bool copy_packet(const Frame& frame);
+  /// Returns true if the copy is sent in this batch: it is neither lost nor delayed. A thinned mirror can omit a packet
+  /// of a flow that has a `state`, and the result is then that of the flow's latest copy.
+  bool copy_packet(const Frame& frame, ThinningState* state = nullptr);
   /// Copies an inbound packet if the mirror is at `position`. Returns false if it is, and the copy is lost or delayed.
-  bool copy_inbound_packet(MirrorPosition position, const Frame& frame) {
-    return position != context_.settings.mirror.position || copy_packet(frame);
+  bool copy_inbound_packet(MirrorPosition position, const Frame& frame, ThinningState* state = nullptr) {
+    return position != context_.settings.mirror.position || copy_packet(frame, state);
   }
 
  private:
@@ -45,10 +53,13 @@ class Mirror {
   struct DelayedCopy {
     NodeId tracker = 0;
     Frame frame;
+    thinning::Marker marker;
   };
 
-  bool send_impaired(NodeId tracker, const Frame& frame);
-  void send_copy(NodeId tracker, const Frame& frame);
+  thinning::PacketFacts describe_packet(const Frame& frame);
+  bool route_copy(const Frame& frame, thinning::Marker marker);
+  bool send_impaired(NodeId tracker, const Frame& frame, thinning::Marker marker);
+  void send_copy(NodeId tracker, const Frame& frame, thinning::Marker marker);
 
   ShardContext& context_;
   Uplink& uplink_;

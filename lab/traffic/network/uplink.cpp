@@ -63,7 +63,7 @@ void Uplink::allocate_batch(Batch& batch, size_t size) {
   allocated_batches_.push_back(&batch);
 }
 
-inline ByteView Uplink::append_frame(Batch& batch, const Frame& frame) {
+inline std::span<uint8_t> Uplink::append_frame(Batch& batch, const Frame& frame) {
   uint8_t* datagram = &batch.buffer[batch.used_size];
   batch.used_size += batch.datagram_size;
   // The kernel's work on a batch evicts the other batches from the cache.
@@ -73,8 +73,8 @@ inline ByteView Uplink::append_frame(Batch& batch, const Frame& frame) {
   return {datagram, batch.datagram_size};
 }
 
-void Uplink::send(NodeId node, const Frame& frame, bool truncates) {
-  append_frame(select_batch(node, truncates ? kFrameHeadSize : get_datagram_size(frame)), frame);
+uint8_t* Uplink::send(NodeId node, const Frame& frame, bool truncates) {
+  return append_frame(select_batch(node, truncates ? kFrameHeadSize : get_datagram_size(frame)), frame).data();
 }
 
 PacketRecord& Uplink::add_record(Frame& frame, PacketRecord record) {

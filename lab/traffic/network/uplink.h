@@ -23,7 +23,8 @@ class Uplink {
   /// share an entry contend for its reference count.
   void connect_to_nodes();
 
-  void send(NodeId node, const Frame& frame, bool truncates = false);
+  /// Returns the datagram, whose head the caller may change until its next call.
+  uint8_t* send(NodeId node, const Frame& frame, bool truncates = false);
   /// Stores `record`, and sets `frame.tag` to lead back to it. The reference is valid until the record is retired.
   PacketRecord& add_record(Frame& frame, PacketRecord record);
   /// Sends `frame` to the filter of its stored `record`, padded to at least `datagram_size_min`.
@@ -79,7 +80,7 @@ class Uplink {
   /// Returns the batch for `datagram_size`, with room for one more datagram.
   Batch& select_batch(NodeId node, size_t datagram_size);
   void allocate_batch(Batch& batch, size_t size);
-  static ByteView append_frame(Batch& batch, const Frame& frame);
+  static std::span<uint8_t> append_frame(Batch& batch, const Frame& frame);
   void flush_batch(Batch& batch);
 
   ShardContext& context_;

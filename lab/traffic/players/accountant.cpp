@@ -79,7 +79,7 @@ bool Accountant::mirror_forwarded_packet(const PacketRecord& record, uint64_t se
   if (context_.settings.mirror.position != MirrorPosition::kAfterFilters) return true;
   Frame frame = population_.make_frame(record.get_session(), Direction::kInbound, static_cast<Message>(record.message));
   frame.tag = uplink_.encode_tag(sequence);
-  return mirror_.copy_packet(frame);
+  return mirror_.copy_packet(frame, population_.find_thinning_state(record.get_session()));
 }
 
 void Accountant::record_delay(const PacketRecord& record, Instant arrival) {

@@ -4,6 +4,18 @@ namespace seawall::lab {
 
 using namespace std::chrono_literals;
 
+namespace {
+
+/// A flow that pauses between its bursts for so long starts again each time, so the mirror omits none of its packets.
+bool can_be_thinned(const SessionClass& session_class) {
+  const double packets_per_second =
+      session_class.inbound.packets_per_second + session_class.outbound.packets_per_second;
+  return packets_per_second * thinning::kRestartIntervalMs >= 1000 ||
+         std::max(session_class.inbound.burst_length, session_class.outbound.burst_length) > thinning::kHeadPacketCount;
+}
+
+}  // namespace
+
 Population::Population(ShardContext& context, Uplink& uplink, Interleaver& interleaver, Mirror& mirror)
     : context_(context), uplink_(uplink), interleaver_(interleaver), mirror_(mirror) {
   for (const SessionClass& session_class : context.settings.population.classes) {
@@ -11,6 +23,9 @@ Population::Population(ShardContext& context, Uplink& uplink, Interleaver& inter
     const Duration margin = std::min<Duration>(session_class.idle_timeout / 100, 100ms);
     classes_.push_back({HugeArray<Session>(context.site.flows.get_slots_per_shard(classes_.size())),
                         static_cast<uint32_t>((session_class.idle_timeout - margin) / 1ms)});
+    if (context.settings.mirror.is_thinned && can_be_thinned(session_class)) {
+      classes_.back().thinning_states.resize(classes_.back().sessions.size());
+    }
   }
 }
 
@@ -31,6 +46,7 @@ std::optional<SessionId> Population::allocate_session(size_t class_index) {
   Session& session = slots.sessions[index];
   if (!context_.random.draw_chance(get_class(class_index).tuple_reuse_fraction)) {
     session.generation = (session.generation + 1) % context_.site.flows.get_generation_count(class_index);
+    if (!slots.thinning_states.empty()) slots.thinning_states[index] = {};
   }
   session.is_disconnected = false;
   return get_id(class_index, index);
@@ -72,13 +88,13 @@ bool Population::send_inbound(SessionId id, Message message, Purpose purpose, ui
   } else {
     interleaver_.add_client_packet(frame, record);
   }
-  return mirror_.copy_inbound_packet(MirrorPosition::kBeforeFilters, frame);
+  return mirror_.copy_inbound_packet(MirrorPosition::kBeforeFilters, frame, find_thinning_state(id));
 }
 
 bool Population::send_outbound(SessionId id, Message message) {
   Frame frame = make_frame(id, Direction::kOutbound, message);
   frame.tag = context_.random.draw();
-  return mirror_.copy_packet(frame);
+  return mirror_.copy_packet(frame, find_thinning_state(id));
 }
 
 void Population::send_probe(const PacketRecord& record) {

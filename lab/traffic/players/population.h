@@ -65,6 +65,12 @@ class Population {
     return last_seen + classes_[id.class_index].safe_idle_ms;
   }
 
+  /// Returns null if the mirror copies all packets of the session's class.
+  ThinningState* find_thinning_state(SessionId id) {
+    std::vector<ThinningState>& states = classes_[id.class_index].thinning_states;
+    return states.empty() ? nullptr : &states[id.index];
+  }
+
   /// Returns a free slot, or no value if the class has none.
   std::optional<SessionId> allocate_session(size_t class_index);
   void set_state(SessionId id, SessionState state);
@@ -85,6 +91,7 @@ class Population {
     uint32_t slot_count = 0;
     uint64_t established_count = 0;
     std::deque<uint32_t> free_indexes;
+    std::vector<ThinningState> thinning_states;
   };
 
   ShardContext& context_;
