@@ -28,7 +28,8 @@ That left two excesses, both of which came from a token that cost less than it s
   of its rank's burst. Sixteen services at 200 per second now stay 13 flows below rate × (T + 1), with any of the floods tried. A refusal by the total itself was
   rejected on paper: it would become the binding budget, and has neither ranks nor reserves. One token per service remains, because each keeps a share.
   Ending the exemption of quiet services at 16 tokens per second too cost such a service joins beside floods, and was undone.
-- A rank's reserve was added to what the rank got anyway. It is now a minimum, so a retrying flood at half a token per second gets 5 at once instead of 7.
+- A rank's reserve was added to what the rank got anyway. Up to two tokens per second it is now a minimum, so a retrying flood at half a token per second
+  gets 5 at once instead of 7. Applied at every rate, that took the fallback from a proxy that answers challenges: it lost 36 of about 9,700 connections while the filter count changed.
   Ranks 1 and 2 can still reach 8, because each rank must lead the next by a whole token.
 
 At a low budget, a host that answers challenges led a flood at all ports by only a third of a token, and lost 72 of 200 connections. More levels would

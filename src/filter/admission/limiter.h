@@ -55,7 +55,8 @@ class Limiter {
         priority.rank == Rank::kInvalid ? -1 : compute_tolerance(token_cost, get_level(priority)) - debt;
     TokenBucket* reserve = nullptr;
     BucketTime reserve_headroom = 0;
-    if (priority.rank != Rank::kVerified && priority.rank != Rank::kUnranked) {
+    if (priority.rank != Rank::kVerified && priority.rank != Rank::kUnranked &&
+        (headroom < 0 || token_cost >= kSlowTokenCost)) {
       reserve = &bucket.reserves[static_cast<size_t>(std::min(priority.rank, Rank::kOverAllowance)) - 1];
       reserve_headroom =
           compute_tolerance(token_cost * kReserveDivisor, get_reserve_level(priority, debt, token_cost)) -
@@ -123,15 +124,17 @@ class Limiter {
   static constexpr int kReserveLevel = 5 * kLevelsPerRank + 1;
   static constexpr BucketTime kQuietTokenCount = DebtDiscount::kFactorMax + 1;
   static constexpr BucketTime kReserveDivisor = 16;
+  /// From this cost on, the reserves' bursts would be a large part of the budget's.
+  static constexpr BucketTime kSlowTokenCost = kBucketSecond / 2;
   static constexpr BucketTime kLeaseDuration = kBucketSecond / 1000;
   static constexpr BucketTime kLeasedTokenCountMax = 64;
 
   struct Charge {
     TokenBucket* total;
-    TokenBucket* reserve;  ///< Null if the rank has no reserve, or has used it up.
+    TokenBucket* reserve;  ///< Null if the rank's reserve is not charged.
     BucketTime cost;
     BucketTime headroom = 0;  ///< The tolerance of its priority, less the debt.
-    /// A reserve is a minimum and no addition, so a token that its rank gets anyway uses up this rest of it.
+    /// From kSlowTokenCost on, a token that its rank gets anyway also uses up this rest of its reserve.
     BucketTime reserve_burst = 0;
     DebtDiscount* discount = nullptr;  ///< Null if the cost counts in full towards the tolerances.
     uint32_t cost_factor = 1;

@@ -117,6 +117,27 @@ TEST(BudgetBursts, ServerTotalHoldsInAnyPeriodOfAChangingFlood) {
   }
 }
 
+TEST(BudgetBursts, ProxyThatAnswersChallengesJoinsWhileFloodAndFiltersChange) {
+  TestFilter test(
+      "[[server]]\naddress = '203.0.113.10'\nservices = ['tcp/2000', 'udp/2001', 'udp/2002']\n"
+      "[limits.default]\nflows_per_second = 200");
+  std::mt19937 random(1);
+  const auto make_flood_packet = [&](uint32_t number) {
+    const uint32_t kind = random() % 4;
+    const Address source = make_spoofed_address(number);
+    return kind < 2 ? make_tcp(source, 1024, kTcpSyn, kServer, 2000) : make_udp(source, 1024, kServer, 1999 + kind);
+  };
+  for (uint16_t port = 2000; port < 6000; ++port) {
+    test.context.filters_in_use = 3 + random() % 2;
+    test.send_traffic(std::array{10, 100, 150, 150, 150, 400}[random() % 6], 220ms * (2 + random() % 6),
+                      make_flood_packet);
+    const PacketSpec syn = make_tcp(kPlayer, port, kTcpSyn, kServer, 2000);
+    if (test.is_forwarded(syn)) continue;
+    test.state.record_challenge_answer(TestFilter::make_key(syn), FlowCache::to_time(test.context.now));
+    ASSERT_TRUE(test.is_forwarded(syn)) << port;
+  }
+}
+
 TEST(BudgetBursts, FilterStartsWithoutABurst) {
   TestFilter test("[limits.default]\nflows_per_second = 1000");
   test.context.share_start = test.context.now;
