@@ -96,6 +96,12 @@ TEST(Campaign, FilterWithLossyUpstreamsTakesASessionFromASlowerVoter) { expect_k
 // The idle timeout is 1 s, and no filter is ready for 1.6 s after a power loss, so the hold starts that much later.
 TEST(Campaign, SessionExpiresWithinItsBoundAfterASlowRestartOfTheSite) { expect_known_violation(427'854); }
 
+// The filters' links stall for 104 ms while they ask to stop, and the primary keeps a grant for only 100 ms.
+TEST(Campaign, GrantOfAStopOutlastsAStallOfItsLink) { expect_known_violation(449'685); }
+
+// An entry of a lagging voter is corrupted, and that voter names a later version 2 ms afterwards.
+TEST(Campaign, CorruptedVoterThatCatchesUpNamesNoWrongVersion) { expect_known_violation(440'309); }
+
 TEST(Campaign, OutdatedVolumeThatReturnsFirstLosesNoSessionAcrossRestarts) {
   for (const uint64_t seed : {11'855, 11'893, 13'154})
     expect_no_violation(extend_scenario(generate_scenario(seed), true), "hide-volume {2}");
