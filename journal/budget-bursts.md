@@ -26,7 +26,7 @@ That left two excesses, both of which came from a token that cost less than it s
 
 - A slow token counted as one once it neared its tolerance, so each flooded service got up to 16 more. Near the total's bound, a slow token now uses up the rest
   of its rank's burst. Sixteen services at 200 per second now stay 13 flows below rate × (T + 1), with any of the floods tried. A refusal by the total itself was
-  rejected on paper: it would become the binding budget, and has neither ranks nor reserves. One token per service remains, because each keeps a share.
+  rejected on paper: it would become the binding budget, and has neither ranks nor reserves. It applies only above 133 tokens per second and filter: at 50, a proxy that answers challenges lost a connection in 2 of 9 independent checks. No simulation reproduced that, so this cause is a guess.
   Ending the exemption of quiet services at 16 tokens per second too cost such a service joins beside floods, and was undone.
 - A rank's reserve was added to what the rank got anyway. Up to two tokens per second it is now a minimum, so a retrying flood at half a token per second
   gets 5 at once instead of 7. Applied at every rate, that took the fallback from a proxy that answers challenges: it lost 36 of about 9,700 connections while the filter count changed.

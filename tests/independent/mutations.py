@@ -292,7 +292,7 @@ MUTATIONS: list[tuple[str, Callable[[Record], None]]] = [
     ("p6-flow-budget", lambda record: exceed_budget(record, Budget.TCP_FLOWS)),
     ("p6-other-budgets", lambda record: exceed_budget(record, Budget.QUERY)),
     ("p6-server-total", lambda record: set_service_rates(record, (80, 80, 80))),
-    ("p6-server-total", lambda record: set_service_rates(record, (200, 200, 200))),
+    ("p6-initial-burst", lambda record: set_service_rates(record, (200, 200, 200))),
     ("p4-service-keeps-share", lambda record: set_service_rates(record, (90, 90, 12))),
     ("p7-strong-join-beside-weak", lambda record: drop_probes(record, FlowKind.BESIDE_WEAK)),
     ("p7-half-open-dropped", lambda record: forward_probes(record, FlowKind.HALF_OPEN)),

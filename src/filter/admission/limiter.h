@@ -88,7 +88,8 @@ class Limiter {
     }
     if (debt <= tolerance + (is_quiet ? kQuietTokenCount * last.cost : 0) || cost_factor == 1) return;
     last.cost_factor = cost_factor;
-    last.takes_headroom = debt + 2 * last.cost * cost_factor > kSharedBurstDebt;
+    // At a lower rate, that would cost a proxy that answers challenges its lead of two tokens over the flood.
+    last.takes_headroom = last.cost <= kLevelStepMin * 3 / 5 && debt + 2 * last.cost * cost_factor > kSharedBurstDebt;
     // In full the token uses up the burst sooner, but beyond its own tolerance it would block better ranks.
     if (last.takes_headroom || last.cost * cost_factor > last.headroom) last.discount = &bucket.discount;
   }
