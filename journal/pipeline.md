@@ -4,7 +4,7 @@
 
 The shedder, the refusal cache and the quota of look-ups were three shortcuts. The shedder had a parser and a session look-up of
 its own, and every other packet became a `Packet` of 96 bytes and went through every matcher. The targets were 1.5 times the rate of
-6a3d1eb in `flood-heavy`, and 1.4 times in `player-heavy`. **The first is missed, and the second is not shown**; [the limit](#the-limit) shows why.
+6a3d1eb in `flood-heavy`, and 1.4 times in `player-heavy`. **Both are missed**; [the limit](#the-limit) shows why.
 
 ## Design
 
@@ -67,6 +67,13 @@ All under the lab of 0d5f259, alternating, on the AMD machine. The host delayed 
 
 Only the run with 4.73 is lossless: 1.19 times the median of 6a3d1eb. The rates hide a difference. 6a3d1eb **sheds** 80 to 97% of the
 packets that it drops, because its workers exceed 85% of a core otherwise, and a shed SYN gets no challenge. 0d5f259 sheds 29 to 42%.
+
+`player-heavy` ran twice with f12e94d under its own lab, and not beside 6a3d1eb, which had reached 2.2 million. Neither run is lossless:
+
+| Mpps | Million per CPU-second | Delay p99, ms | Violations |
+|---|---|---|---|
+| 5.0 | 2.37 | 0.98 | 3,115,825 of P1 and 299,586 of P4, from 28 s into the ramp. The cause is unknown; the logs were not kept. |
+| 6.8 | 2.91 | 9.5 | None |
 
 ## Other traffic and paths
 
