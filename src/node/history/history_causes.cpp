@@ -70,7 +70,8 @@ std::string pack_text(std::string_view text) {
   uLongf size = packed.size();
   if (compress(packed.data(), &size, to_byte_view(text).data(), text.size()) != Z_OK)
     throw Error("zlib cannot compress {} bytes", text.size());
-  return fmt::format("{} {}", text.size(), absl::Base64Escape({to_string_view(packed).data(), size}));
+  packed.resize(size);
+  return fmt::format("{} {}", text.size(), absl::Base64Escape(std::string(to_string_view(packed))));
 }
 
 Bytes unpack_text(const std::string& description) {

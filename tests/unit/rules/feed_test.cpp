@@ -82,6 +82,7 @@ class FeedUpdateTest : public RuleEditorTest {
 
   static std::vector<Prefix> make_hosts(uint32_t count) {
     std::vector<Prefix> hosts;
+    hosts.reserve(count);
     for (uint32_t index = 0; index < count; ++index)
       hosts.push_back(make_host_prefix(Address::from_ipv4(0xc612'0000 + index)));
     return hosts;
