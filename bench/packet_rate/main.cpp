@@ -17,6 +17,7 @@
 #include "bench/packet_rate/conntrack_loader.h"
 #include "bench/packet_rate/packet_loops.h"
 #include "bench/packet_rate/reordering.h"
+#include "bench/packet_rate/worker_scaling.h"
 #include "io/clock.h"
 #include "io/thread/thread_priority.h"
 #include "node/workers/packet_ports.h"
@@ -237,6 +238,14 @@ int main(int argument_count, char** arguments) {
   reordering.callback([&] {
     const auto site = std::make_unique<Site>(session_count, session_count);
     measure_reordering(*site, seawall::list_allowed_cores(), has_competitor, std::chrono::milliseconds(milliseconds));
+  });
+  size_t worker_count = 16;
+  CLI::App& scaling = *app.add_subcommand("scaling", "Compare the rate of many filter workers with that of one");
+  scaling.add_option("--workers", worker_count)->check(CLI::Range(2, 64));
+  scaling.add_option("--milliseconds", milliseconds)->check(CLI::Range(100, 60'000));
+  scaling.callback([&] {
+    const auto site = std::make_unique<Site>(session_count, session_count);
+    measure_worker_scaling(*site, seawall::list_allowed_cores(), worker_count, std::chrono::milliseconds(milliseconds));
   });
   CLI::App& load = *app.add_subcommand("load-conntrack", "Insert the peer's sessions in this network namespace");
   load.add_option("--rate", entries_per_second)->check(CLI::PositiveNumber);

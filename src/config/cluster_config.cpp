@@ -26,7 +26,7 @@ enum PortOffset : uint8_t {
   kBfdUsablePort,
   kSummaryPort
 };
-constexpr unsigned kPortsPerNode = kSummaryPort + ClusterConfig::kWorkerCountMax;
+constexpr unsigned kPortsPerNode = kSummaryPort + ClusterConfig::kNarrowWorkerCountMax;
 constexpr unsigned kRouterPortCount = 2;
 constexpr uint32_t kLoopbackNetwork = 0x7f00'0000;
 
@@ -42,7 +42,17 @@ void validate_unique_addresses(const ClusterConfig& config) {
     claim(node.peer_address, "peer_address");
     claim(node.bfd_ready_address, "bfd_ready_address");
     claim(node.bfd_usable_address, "bfd_usable_address");
-    if (node.role == Role::kTracker) claim(node.summary_address, "summary_address");
+    if (node.role != Role::kTracker) continue;
+    claim(node.summary_address, "summary_address");
+    if (node.summary_address.port + node.worker_count - 1 > UINT16_MAX) {
+      throw Error("the {} workers of {} need ports above 65535; lower its summary_address", node.worker_count,
+                  node.name);
+    }
+    for (unsigned index = ClusterConfig::kNarrowWorkerCountMax; index < node.worker_count; ++index) {
+      const Endpoint& first = node.summary_address;
+      claim({first.address, static_cast<uint16_t>(first.port + index)},
+            fmt::format("summary_address of worker {}", index));
+    }
   }
 }
 
@@ -191,6 +201,13 @@ NodeConfig make_loopback_node(NodeId id, std::string name, Role role, uint16_t b
   node.bfd_ready_address.address = Address::from_ipv4(kLoopbackNetwork + 0x101 + id);
   node.bfd_usable_address.address = Address::from_ipv4(kLoopbackNetwork + 0x201 + id);
   return node;
+}
+
+void set_worker_count(NodeConfig& node, unsigned worker_count) {
+  node.worker_count = worker_count;
+  if (worker_count > ClusterConfig::kNarrowWorkerCountMax && node.summary_address.address.is_loopback()) {
+    node.summary_address.address = node.bfd_ready_address.address;
+  }
 }
 
 void assign_voters(ClusterConfig& config) {

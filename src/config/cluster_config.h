@@ -64,7 +64,9 @@ struct RouterConfig {
 
 /// The content of cluster.toml.
 struct ClusterConfig {
-  static constexpr unsigned kWorkerCountMax = 16;
+  static constexpr unsigned kWorkerCountMax = 64;
+  /// The most workers that a block of ports has room for, and that commit 6a3d1eb accepts.
+  static constexpr unsigned kNarrowWorkerCountMax = 16;
   static constexpr size_t kRouterCountMax = 64;
   static constexpr size_t kMaxSessionsLimit = 1'000'000'000;
 
@@ -131,6 +133,9 @@ NodeConfig make_host_node(NodeId id, std::string name, Role role, const Address&
 void assign_voters(ClusterConfig& config);
 /// Returns node `id` of a loopback cluster. Its BFD addresses are 127.0.1.(id + 1) and 127.0.2.(id + 1).
 NodeConfig make_loopback_node(NodeId id, std::string name, Role role, uint16_t base_port);
+
+/// Also moves summary ports that would overlap the next node's ports on loopback to the node's own BFD address.
+void set_worker_count(NodeConfig& node, unsigned worker_count);
 /// Returns a cluster of tracker-1.. and filter-1.. whose router has its BFD at 127.0.0.1:base_port and whose next
 /// hop is 127.0.0.1:(base_port + 1). The first three trackers vote.
 ClusterConfig make_loopback_cluster(unsigned tracker_count, unsigned filter_count, uint16_t base_port);

@@ -36,7 +36,9 @@ nlohmann::json encode_node(const NodeConfig& node) {
                          {"name", node.name},
                          {"role", to_string(node.role)},
                          {"is_voter", node.is_voter},
-                         {"worker_count", node.worker_count}};
+                         {"worker_count", std::min(node.worker_count, ClusterConfig::kNarrowWorkerCountMax)}};
+  // Commit 6a3d1eb ignores this key, but could not start with a roster that has a higher worker_count.
+  if (node.worker_count > ClusterConfig::kNarrowWorkerCountMax) encoded["wide_worker_count"] = node.worker_count;
   for (const auto& [name, member] : kAddressFields) {
     if (has_field(node, member)) encoded[name] = to_string(node.*member);
   }
@@ -51,7 +53,8 @@ NodeConfig decode_node(const nlohmann::json& encoded) {
     node.name = parse_node_name(encoded.at("name").get<std::string>());
     node.role = parse_enum(encoded.at("role").get<std::string>(), kRoleNames);
     node.is_voter = encoded.at("is_voter");
-    node.worker_count = decode_integer(encoded, "worker_count", 1, ClusterConfig::kWorkerCountMax);
+    const char* worker_count_key = encoded.contains("wide_worker_count") ? "wide_worker_count" : "worker_count";
+    node.worker_count = decode_integer(encoded, worker_count_key, 1, ClusterConfig::kWorkerCountMax);
     for (const auto& [name, member] : kAddressFields) {
       if (has_field(node, member)) node.*member = parse_endpoint(encoded.at(name).get<std::string>());
     }

@@ -64,7 +64,7 @@ ClusterConfig make_cluster_config(const InitOptions& options) {
   for (const std::string& router : options.routers) config.routers.push_back(parse_router(router));
   declare_next_hops(config);
   for (NodeConfig& node : config.nodes) {
-    node.worker_count = options.worker_count;
+    set_worker_count(node, options.worker_count);
     const std::string& shared =
         node.role == Role::kFilter ? options.filter_tunnel_address : options.tracker_tunnel_address;
     if (!shared.empty()) node.packet_address = {parse_address(shared), kVxlanPort};

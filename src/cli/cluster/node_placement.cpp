@@ -52,7 +52,7 @@ NodeConfig make_new_node(const ClusterConfig& cluster, const std::string& name, 
     const uint16_t base_port = node.peer_address.port - make_loopback_node(node.id, name, role, 0).peer_address.port;
     const unsigned worker_count = node.worker_count;
     node = make_loopback_node(id, name, role, base_port);
-    node.worker_count = worker_count;
+    set_worker_count(node, worker_count);
   } else {
     throw Error("the cluster is not on loopback; give the new machine's --address");
   }
