@@ -1,7 +1,8 @@
-# Adds the library seawall_NAME from the sources below DIRECTORY, except main.cpp, linked to the remaining arguments.
+# Adds the library seawall_NAME from the sources below DIRECTORY, except main.cpp and BPF programs, linked to the
+# remaining arguments.
 function(add_layer name directory)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cpp)
-  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  list(FILTER sources EXCLUDE REGEX "(/main|\\.bpf)\\.cpp$")
   list(TRANSFORM ARGN PREPEND seawall_)
   if(sources)
     add_library(seawall_${name} STATIC ${sources})
@@ -27,6 +28,20 @@ function(embed_text target file include_name)
   configure_file(${PROJECT_SOURCE_DIR}/cmake/embedded_text.inc.in generated/${include_name} @ONLY)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${file})
   target_include_directories(${target} PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/generated)
+endfunction()
+
+# Compiles NAME.bpf.cpp, and gives NAME.cpp the path of the object file in the macro SEAWALL_BPF_OBJECT.
+function(add_bpf_program name)
+  find_program(bpf_compiler NAMES clang++-19 clang++ REQUIRED)
+  string(MAKE_C_IDENTIFIER ${name} object_name)
+  set(object ${CMAKE_CURRENT_BINARY_DIR}/${object_name}.bpf.o)
+  # libbpf finds the maps through the debug information.
+  add_custom_command(OUTPUT ${object} DEPENDS ${name}.bpf.cpp DEPFILE ${object}.d
+    COMMAND ${bpf_compiler} -target bpf -mcpu=v3 -std=c++20 -O2 -g -Wall -Wextra -ffreestanding -fno-exceptions -nostdinc++
+      -ffile-prefix-map=${PROJECT_SOURCE_DIR}=. -fdebug-compilation-dir=. -I${CMAKE_CURRENT_SOURCE_DIR}
+      -idirafter /usr/include/${CMAKE_LIBRARY_ARCHITECTURE} -MD -MF ${object}.d
+      -c ${CMAKE_CURRENT_SOURCE_DIR}/${name}.bpf.cpp -o ${object})
+  set_source_files_properties(${name}.cpp PROPERTIES OBJECT_DEPENDS ${object} COMPILE_DEFINITIONS SEAWALL_BPF_OBJECT="${object}")
 endfunction()
 
 # Makes the build of TARGET fail if an include points upward among the subdirectories of PREFIX, which the remaining

@@ -15,6 +15,7 @@ void add_sessions_command(CLI::App& app);
 void add_node_commands(CLI::App& app);
 void add_drain_command(CLI::App& app);
 void add_bypass_command(CLI::App& app);
+void add_mirror_command(CLI::App& app);
 void add_explain_command(CLI::App& app);
 void add_attacks_command(CLI::App& app);
 void add_webhook_command(CLI::App& app);

@@ -23,6 +23,7 @@ void add_commands(CLI::App& app) {
   add_sessions_command(app);
   add_drain_command(app);
   add_bypass_command(app);
+  add_mirror_command(app);
   add_explain_command(app);
   add_attacks_command(app);
   add_webhook_command(app);

@@ -10,8 +10,10 @@ using namespace std::chrono_literals;
 
 /// A report takes two inbound packets, and idle voice clients send one every 5 s.
 constexpr Duration kReportTimeout = 12s;
-/// A fast flow is reported every second while its server answers.
-constexpr Duration kFastReportTimeout = 3s;
+/// A fast flow is reported every second while its server answers, and at least every 3.25 s with a thinned mirror.
+constexpr Duration kFastReportTimeout = 3500ms;
+/// With a thinned mirror, about one report in ten understates the rate.
+constexpr Duration kFastHoldDuration = 6s;
 
 }  // namespace
 
@@ -42,12 +44,13 @@ ActiveFlowTable::Decision ActiveFlowTable::add_report(const ActiveFlowReport& re
   }
 
   flow->report_time = context.now;
-  flow->is_fast = is_fast;
+  if (is_fast) flow->fast_until = context.now + kFastHoldDuration;
+  flow->is_fast = context.now < flow->fast_until;
   flow->expiry_hook.unlink();
   expiry_order_.push_back(*flow);
   flow->service_hook.unlink();
   Service& service = services_.get_group(service_id);
-  service.flows.insert(is_fast ? service.flows.end() : service.flows.begin(), *flow);
+  service.flows.insert(flow->is_fast ? service.flows.end() : service.flows.begin(), *flow);
   if (context.now < flow->renewal_time) return Decision::kAlreadyHinted;
   flow->renewal_time = context.now + kActiveFlowRenewalInterval;
   return Decision::kSendHint;

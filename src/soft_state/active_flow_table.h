@@ -36,6 +36,7 @@ class ActiveFlowTable {
     const SessionKey* key = nullptr;
     uint64_t service_id = 0;
     Instant report_time;
+    Instant fast_until = Instant::min();
     Instant renewal_time;
     bool is_fast = false;
     Hook expiry_hook;

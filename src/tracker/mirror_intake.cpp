@@ -5,6 +5,7 @@
 #include "base/branchless.h"
 #include "packet/datagram_groups.h"
 #include "packet/parser.h"
+#include "packet/thinning_marker.h"
 #include "tracker/payload_hash.h"
 #include "tracker/token.h"
 
@@ -58,7 +59,7 @@ std::span<FlowSummary> MirrorIntake::process_datagrams(std::span<const ByteView>
     shed_candidates(*shedder);
   }
   check_prefixes(*rules);
-  return summarize_candidates(*rules, shedder);
+  return summarize_candidates(datagrams, *rules, shedder);
 }
 
 void MirrorIntake::parse_datagrams(std::span<const ByteView> datagrams, const rules::RuleSet& rules) {
@@ -75,7 +76,7 @@ void MirrorIntake::parse_group(std::span<const uint16_t> indexes, const ByteView
                                const rules::RuleSet& rules) {
   const KeyedHash hash = table_.get_key_hash();  // A copy, which the stores below cannot alias.
   size_t count = count_;
-  const auto add_packet = [&](const Packet& packet, bool is_known_ipv4) __attribute__((always_inline)) {
+  const auto add_packet = [&](const Packet& packet, uint16_t index, bool is_known_ipv4) __attribute__((always_inline)) {
     const rules::CompiledPrefix* source_prefix = rules.find_prefix(packet.source);
     SessionKey key = make_key(packet, source_prefix != nullptr);
     if (is_known_ipv4) {  // No change, but the compiler then drops the code for IPv6.
@@ -89,15 +90,16 @@ void MirrorIntake::parse_group(std::span<const uint16_t> indexes, const ByteView
                 packet.payload,
                 packet.payload_length,
                 packet.captured_payload_length,
-                packet.tcp_flags};
+                packet.tcp_flags,
+                index};
     hashed_keys_[count++].assign_key(hash, key, mirrored.key.remote, mirrored.key.server);
   };
   for (const uint16_t index : indexes) {
     Packet plain;  // NOLINT(*-member-init): the parser sets every member
     if (parse_plain_datagram<IsIpv4>(datagrams[index], plain, Truncation::kAllow)) [[likely]] {
-      add_packet(plain, IsIpv4);
+      add_packet(plain, index, IsIpv4);
     } else if (Packet unusual{}; parse_unusual_datagram(datagrams[index], unusual, rules)) {
-      add_packet(unusual, false);
+      add_packet(unusual, index, false);
     }
   }
   count_ = count;
@@ -185,12 +187,14 @@ void MirrorIntake::sample_sessions(SummaryShedder& shedder) {
   next_sample_index_ -= count_;
 }
 
-[[gnu::flatten]] std::span<FlowSummary> MirrorIntake::summarize_candidates(const rules::RuleSet& rules,
+[[gnu::flatten]] std::span<FlowSummary> MirrorIntake::summarize_candidates(std::span<const ByteView> datagrams,
+                                                                           const rules::RuleSet& rules,
                                                                            SummaryShedder* shedder) {
   FlowSummary* summary = summaries_.data();
   for (const Candidate candidate : std::span(candidates_).first(candidate_count_)) {
     const MirroredPacket& packet = packets_[candidate.index];
     const SessionKey& key = packet.key;
+    const FlowSummary* const own_summary = summary;
     summary->key = key;  // Field by field: GCC copies a braced value through the stack, which stalls.
     summary->token = summary->payload_hash = 0;
     summary->is_outbound = packet.is_outbound();
@@ -227,6 +231,12 @@ void MirrorIntake::sample_sessions(SummaryShedder& shedder) {
       if (!service.is_open && packet.is_outbound()) [[unlikely]] {
         requests_.push_back(key);
       }
+    }
+    // The owner measures the rate of an active flow by its summaries, so the omitted packets get duplicates.
+    const auto marker = find_thinning_marker(datagrams[packet.datagram_index]);
+    if (marker && marker->omitted_count != 0 && summary != own_summary && !packet.is_outbound() && shedder == nullptr)
+        [[unlikely]] {
+      summary = std::fill_n(summary, marker->omitted_count, *own_summary);
     }
   }
   counters_[Counter::kSummariesCreated] += summary - summaries_.data();

@@ -3,6 +3,7 @@
 #include <array>
 #include <span>
 
+#include "packet/mirror_thinning.h"
 #include "packet/packet.h"
 #include "rules/lookup/rule_set.h"
 #include "session/address_index.h"
@@ -48,6 +49,7 @@ class MirrorIntake {
     uint16_t payload_length;
     uint16_t captured_payload_length;
     uint8_t tcp_flags;
+    uint16_t datagram_index;
 
     bool is_outbound() const { return source_prefix != nullptr; }
   };
@@ -71,7 +73,8 @@ class MirrorIntake {
   void shed_candidates(SummaryShedder& shedder);
   /// Keeps the candidates that have exactly one protected address, which is not bypassed.
   void check_prefixes(const rules::RuleSet& rules);
-  std::span<FlowSummary> summarize_candidates(const rules::RuleSet& rules, SummaryShedder* shedder);
+  std::span<FlowSummary> summarize_candidates(std::span<const ByteView> datagrams, const rules::RuleSet& rules,
+                                              SummaryShedder* shedder);
 
   template <bool IsIpv4>
   [[gnu::flatten]] void parse_group(std::span<const uint16_t> indexes, const ByteView* datagrams,
@@ -103,7 +106,7 @@ class MirrorIntake {
   std::array<SessionHit, kBatchSizeMax> hits_{};
   size_t candidate_count_ = 0;
   std::array<Candidate, kBatchSizeMax> candidates_{};
-  std::array<FlowSummary, kBatchSizeMax> summaries_{};
+  std::array<FlowSummary, kBatchSizeMax * (1 + thinning::kOmittedCountMax)> summaries_{};
   std::vector<SessionKey> requests_;
 };
 

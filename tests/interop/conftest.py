@@ -1,9 +1,11 @@
 import contextlib
+import os
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from local_cluster import SEAWALL
 from routed_site import RoutedSite
 
 
@@ -14,7 +16,8 @@ def require_namespaces() -> None:
 
 
 @pytest.fixture
-def site(tmp_path: Path) -> Iterator[RoutedSite]:
+def site(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[RoutedSite]:
+    monkeypatch.setenv("PATH", str(SEAWALL.parent), prepend=os.pathsep)  # For deploy/router/tunnels.
     with contextlib.ExitStack() as cleanup:
         yield RoutedSite(tmp_path, cleanup)
     for path in sorted(tmp_path.glob("**/*.log")):

@@ -63,7 +63,7 @@ void PrefixTraffic::read_samples(const rules::RuleSet* rules, uint64_t loss_coun
 
   absl::flat_hash_map<const rules::CompiledPrefix*, Counts::mapped_type*> counts_by_prefix;
   for (const AddressSampler::Sample& sample : samples) {
-    reading.period = std::max(reading.period, sample.packet_count);
+    reading.period = std::max<uint32_t>(reading.period, sample.period);
     const rules::CompiledPrefix* prefix = rules->find_prefix(sample.destination);
     if (sample.stage == TrafficStage::kNone || prefix == nullptr) continue;
     if (rules->is_protected(sample.source) || is_private_address(sample.source)) continue;

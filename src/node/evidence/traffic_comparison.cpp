@@ -33,11 +33,12 @@ struct Window {
   std::map<std::string, PrefixCounts> prefixes;
   std::set<size_t> reporting_ids;
   std::map<std::string, std::vector<std::set<size_t>>> used_ids;  ///< By role, one set per reporting node.
-  double period = 1;
+  std::map<std::string, double> periods;                          ///< By role.
 
   void add_node(const json& node, const json& window) {
     reporting_ids.insert(node.at("id").get<size_t>());
     used_ids[node.at("role")].push_back(window.at("used_ids"));
+    double& period = periods[node.at("role")];
     period = std::max(period, window.at("period").get<double>());
     for (const auto& [name, bound] : {std::pair{"inner", &Bounds::lower}, {"outer", &Bounds::upper}}) {
       for (const auto& [prefix, stages] : window.at(name).items()) {
@@ -62,7 +63,9 @@ struct Window {
 
   /// Returns the share of `seen_count` that `other_count` lacks, or 0 if that is not significant.
   double compute_missing_share(double seen_count, double other_count) const {
-    const double sampling_error = kStandardDeviationCount * std::sqrt(2 * seen_count * (period - 1));
+    double variance = 0;
+    for (const auto& [role, period] : periods) variance += seen_count * (period - 1);
+    const double sampling_error = kStandardDeviationCount * std::sqrt(variance);
     const double missing_count = seen_count - other_count;
     return missing_count > kMissingCountMin + kMissingShareMin * seen_count + sampling_error
                ? missing_count / seen_count

@@ -22,6 +22,7 @@ class AddressSampler {
     Address destination;
     uint32_t packet_count = 0;  ///< The packets that the sample stands for.
     TrafficStage stage = TrafficStage::kNone;
+    uint64_t period = 0;  ///< Bounds the sampling error: the most packets that a sample like this one may stand for.
   };
   /// Holds over a second of samples.
   using Ring = attacks::OverwriteRing<Sample, 16'384>;
