@@ -15,10 +15,10 @@ PREFIX = "198.51.100.0/24"
 
 
 class Players:
-    """Five clients of one echo server."""
+    """Fifteen clients of one echo server."""
 
     def __init__(self, client_host: Namespace, client_address: str, server: socket.socket) -> None:
-        self.clients = [bind_socket(client_host, client_address) for _ in range(5)]
+        self.clients = [bind_socket(client_host, client_address) for _ in range(15)]
         self.server = server
         self.sequence = 0
 

@@ -33,12 +33,13 @@ struct Window {
   std::map<std::string, PrefixCounts> prefixes;
   std::set<size_t> reporting_ids;
   std::map<std::string, std::vector<std::set<size_t>>> used_ids;  ///< By role, one set per reporting node.
-  std::map<std::string, double> periods;                          ///< By role.
+  double filter_period = 1;
+  double tracker_period = 1;
 
   void add_node(const json& node, const json& window) {
     reporting_ids.insert(node.at("id").get<size_t>());
     used_ids[node.at("role")].push_back(window.at("used_ids"));
-    double& period = periods[node.at("role")];
+    double& period = node.at("role") == "filter" ? filter_period : tracker_period;
     period = std::max(period, window.at("period").get<double>());
     for (const auto& [name, bound] : {std::pair{"inner", &Bounds::lower}, {"outer", &Bounds::upper}}) {
       for (const auto& [prefix, stages] : window.at(name).items()) {
@@ -61,10 +62,10 @@ struct Window {
                                [&](const auto& ids) { return std::ranges::includes(reporting_ids, ids); });
   }
 
-  /// Returns the share of `seen_count` that `other_count` lacks, or 0 if that is not significant.
-  double compute_missing_share(double seen_count, double other_count) const {
-    double variance = 0;
-    for (const auto& [role, period] : periods) variance += seen_count * (period - 1);
+  /// Returns the share of `seen_count` that `other_count` lacks, or 0 if that is not significant. If nothing is
+  /// missing, each count estimates the other, so that gives its variance. A few samples alone are never significant.
+  static double compute_missing_share(double seen_count, double seen_period, double other_count, double other_period) {
+    const double variance = (other_count + seen_period) * (seen_period - 1) + seen_count * (other_period - 1);
     const double sampling_error = kStandardDeviationCount * std::sqrt(variance);
     const double missing_count = seen_count - other_count;
     return missing_count > kMissingCountMin + kMissingShareMin * seen_count + sampling_error
@@ -103,13 +104,15 @@ TrafficComparison compare_traffic(const json& nodes) {
       received_count += counts.received.upper;
       if (has_all_filters) {
         const double share =
-            window.compute_missing_share(std::max(counts.mirrored.lower, counts.tapped.lower), counts.received.upper);
+            Window::compute_missing_share(std::max(counts.mirrored.lower, counts.tapped.lower), window.tracker_period,
+                                          counts.received.upper, window.filter_period);
         has_unfiltered_prefix |= share > 0;
         add_mismatch(result.unfiltered, {prefix, share, length});
       }
       if (has_all_trackers) {
         const double share =
-            window.compute_missing_share(counts.forwarded.lower, counts.mirrored.upper + counts.tapped.upper);
+            Window::compute_missing_share(counts.forwarded.lower, window.filter_period,
+                                          counts.mirrored.upper + counts.tapped.upper, window.tracker_period);
         add_mismatch(result.unmirrored, {prefix, share, length});
       }
     }
