@@ -22,6 +22,8 @@ from routed_site import (
 TIMEOUT_SECONDS = 10
 LINK_ADDRESS = "100.64.0.2"
 NODE_ADDRESS = "192.0.2.21"
+# How the source MAC address of a copy starts, if it has passed the thinner.
+MARKER, MARKER_PREFIX = slice(14, 18), bytes.fromhex("025ea3a1")
 
 
 def write_edited_script(site: RoutedSite, **values: str) -> Path:

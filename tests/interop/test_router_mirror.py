@@ -19,6 +19,8 @@ from routed_site import (
 )
 from router_setup import (
     LINK_ADDRESS,
+    MARKER,
+    MARKER_PREFIX,
     TIMEOUT_SECONDS,
     add_link,
     assert_client_gets_session,
@@ -131,6 +133,7 @@ def test_a_server_interface_without_an_ethernet_header_is_mirrored(
             pass
         assert datagram[ETHER_TYPE_OFFSET:].startswith(header_start)
         assert addresses in datagram
+        assert datagram[MARKER] == MARKER_PREFIX
 
 
 def test_every_listed_server_interface_is_mirrored(site: RoutedSite) -> None:

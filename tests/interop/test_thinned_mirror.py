@@ -12,10 +12,17 @@ from linked_cluster import open_socket
 from local_cluster import SEAWALL, wait_until
 from namespace import Namespace
 from routed_site import CLIENT_ADDRESSES, IPV6_SERVER, TCP_SERVER, TUNNEL_ADDRESSES, UDP_SERVER, RoutedSite
-from router_setup import NODE_ADDRESS, bind_socket, create_node, open_tunnel_endpoint, write_edited_script
+from router_setup import (
+    MARKER,
+    MARKER_PREFIX,
+    NODE_ADDRESS,
+    bind_socket,
+    create_node,
+    open_tunnel_endpoint,
+    write_edited_script,
+)
 
 HEAD_PACKET_COUNT = 15
-MARKER = slice(14, 18)  # After the VXLAN header and the destination MAC address.
 SO_RCVBUFFORCE = 33
 Flow = tuple[socket.socket, socket.socket]
 
@@ -63,7 +70,7 @@ def test_a_busy_flow_is_thinned_after_its_first_packets(site: RoutedSite, is_ipv
     for index in range(HEAD_PACKET_COUNT):
         assert sum(copy.endswith(b"packet %d" % index) for copy in copies) == 2
     assert len(copies) < 400
-    assert {copy[MARKER].hex() for copy in copies} == {"025ea3a1"}
+    assert {copy[MARKER] for copy in copies} == {MARKER_PREFIX}
     status = get_mirror_status(site)
     assert 4000 <= status["packets"] and len(copies) <= status["copies"] < 500
 
