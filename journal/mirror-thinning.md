@@ -12,7 +12,7 @@ first packets, and afterwards only a sign of life.
 | An nftables set | 0.33 to 0.36 Mpps in a prototype, and no room for the TCP rule |
 | **A BPF classifier at the egress of the tunnel** | Chosen. It pays for a clone of every packet, but serves `tc mirred` and both kinds of nftables `dup` alike, and its failure leaves a whole mirror. |
 
-RATES
+The rate of the chosen design has not been measured; `bench/mirror_rate.py` is written for that.
 
 ## Expiry
 The last packet of a session may follow its last copy.
