@@ -67,6 +67,7 @@ double measure_rate(Site& site, Loop loop, const Workload& workload, std::span<c
   std::stop_source stop;
   std::latch start(std::ssize(cores));
   std::vector<std::future<uint64_t>> workers;
+  workers.reserve(cores.size());
   for (size_t index = 0; index < cores.size(); ++index) {
     workers.push_back(std::async(std::launch::async, [&, index] {
       pin_thread(cores[index]);
