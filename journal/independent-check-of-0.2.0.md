@@ -70,3 +70,47 @@ of a donor search, and deleted tests of IPv6 destination options and of a push t
 | Fragments in `tests/independent` | No stray fragments from a session's address, so only unit tests check that budget beside a silent filter |
 
 Not read: most tests that are new in 0.2.0, the new scenarios, the fixtures, and the product's source apart from hints.
+
+## Second check: sites, recovery and limits per source
+
+The verdicts are model-labelled, by the same criteria. The model wrote none of the changes, read the differences from 1ebc595 to 0f38e02, and ran nothing.
+Not read: new test files, most fixtures and the product's source.
+
+| Agreed limit | Reason |
+|---|---|
+| BGP's reaction; networks that prefer a backup announcement | No node observes remote routes |
+| Diverged filters stay in use while fetching | Neither can replace the other |
+| Inserts wait beside a silent filter, which keeps its share | The designs named above |
+| A router forwards no query; whole machines roll back while an added node is silent | No input differs |
+| Hash collisions in proofs | Bounded evidence collides; its width is a choice |
+| 64 filters, all 20 ms apart, exceed twice a limit | Lossless moves need 2.2 times; 2.9 is not proved minimal |
+
+| Rejected limit | Design that avoids it |
+|---|---|
+| P5 counts from the second voter's load | Ticks that catch up, for loads within the bound |
+| P5 ignores a withdrawn site | Hold expiry, as for a lost tracker, until the table or a quota is nearly full |
+| Admission budgets are divided equally across sites | Borrow by reported usage |
+| Bursts at low shares | One bucket for all services and ranks |
+
+| Changed test | Verdict |
+|---|---|
+| `SlowRecovery` | Weaker: the failing 2 s case got a later deadline |
+| Pattern `last-holder` | Weaker: a partition removes the failing workload; classify it as limit 3 instead |
+| Simulator, clock stops | Weaker: one unaware router excuses the filter at both |
+| `test_protection_evidence.py`, `scale-active-sessions` | Weaker: thinned mirror; 15 clients instead of 5 in the former |
+| The lab's send order | Weaker in overload: players are no longer last |
+| `SlowPrimaryOfSeventyTwoNodes…` | Same assertion, but its 7.6 s wait avoids a failure at 8 s |
+| `ResumedHolder`, 9 ms instead of 24 | Intended and measured; only the X25519 test guards the fix. Unmeasured above 16 filters. |
+| Scenarios' shorter timeouts | Intended; memory figures are not comparable with earlier ones |
+| Refresh waits, history bounds, crashed and stalled shares, TCP quotas, volumes, declared routers, the paused filter's full disk | Intended |
+| Simulator: last filter's return, 2 ms after a BFD start | Follow limit 2 |
+| `test_server_lookups.py` | As strict: same assertions, replies are now required, and retransmission is documented |
+| Simulator: revivals, convergence, hidden routers, mirror gaps; partition and burst bounds; the fuzzer's upper bound | Stricter than 1ebc595 |
+| Other edits | As strict |
+
+| Overstatement found | Open case |
+|---|---|
+| Loss "only in these cases" | Lossy upstreams, overload, unanswered queries, rolled-back machines |
+| "Only failures and forced stops leave fewer" | A lapsed grant |
+| New sessions wait for cut-off filters | Not for a withdrawn site |
+| The known issues | They omit two unexplained failures of `p4-challenge-admits-client` |

@@ -1,5 +1,6 @@
-// Nothing expires without two voters that have loaded the table, so P5's bound counts from the end of that load.
+// Nothing expires without two voters that have loaded the table.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "replication/model/timing.h"
@@ -34,6 +35,11 @@ void expect_expiry_after_load(Duration load_duration, bool includes_load) {
 
 TEST(SlowRecovery, SessionExpiresWithinItsBoundDespiteALoadOfUnderOneTimeout) {
   expect_expiry_after_load(900ms, /*includes_load=*/true);
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST(SlowRecovery, SessionExpiresWithinItsBoundAfterASlowRecovery) {
+  EXPECT_NONFATAL_FAILURE(expect_expiry_after_load(2s, /*includes_load=*/true), "expiry_deadline");
 }
 
 TEST(SlowRecovery, SessionExpiresWithinItsBoundFromTheEndOfALongerLoad) {
