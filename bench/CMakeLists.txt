@@ -13,4 +13,6 @@ file(GLOB packet_rate_sources CONFIGURE_DEPENDS packet_rate/*.cpp)
 add_executable(packet-rate ${packet_rate_sources})
 target_link_libraries(packet-rate PRIVATE seawall_node PkgConfig::mnl)
 
+target_link_libraries(traffic_benchmark PRIVATE seawall_node)
+target_link_libraries(upstream_benchmark PRIVATE seawall_node)
 target_sources(role_cost_benchmark PRIVATE ../tests/unit/replication/test_cluster.cpp)

@@ -65,6 +65,7 @@ def prepare_per_packet_cases(cleanup: ExitStack, session_count: int) -> list[Cas
         "peer": {"loop": "kernel", "path": "sockets", "session_count": session_count, **peer},
         "filter, sockets": {"path": "sockets", **seawall},
         "filter, AF_XDP": {"path": "xdp", **seawall},
+        "filter, routed": {"path": "routed", **seawall},
         "roofline, AF_XDP": {"loop": "roofline", "path": "xdp", **seawall},
     }
     traffic = {"attack": "udp", "ipv6_percent": 0, "is_udp_only": True}

@@ -79,6 +79,7 @@ def list_target_rows(runs: Runs) -> list[tuple[str, list[list[float]]]]:
         ("Per packet: drop; forward", []),
         ("  peer, Mpps per core", [runs.get_rates(f"per-packet {action}: peer") for action in ("drop", "forward")]),
         ("  AF_XDP of the peer [2]", compare_with_peer("filter, AF_XDP")),
+        ("  routed of the peer [2]", compare_with_peer("filter, routed")),
         ("  AF_XDP roofline of the peer", compare_with_peer("roofline, AF_XDP")),
         ("  sockets of the peer", compare_with_peer("filter, sockets")),
     ]

@@ -37,7 +37,6 @@ struct Replica {
                .address_index = &index}) {
     table.prefault_memory();
     index.prefault_memory();
-    index.end_concurrent_updates();
   }
 
   void merge_batch(uint64_t first_index, uint32_t active_until) {
@@ -122,7 +121,7 @@ BENCHMARK(measure_insert)
     ->ArgsProduct({{83}, {20}, {0, 1}})
     ->Iterations(bench::kSessionCount);
 BENCHMARK(measure_refresh)->ArgNames({"fill", "ipv6"})->ArgsProduct({{83}, {0, 20}})->Iterations(kLookUpCount);
-BENCHMARK(measure_snapshot)->ArgNames({"fill", "ipv6"})->ArgsProduct({{83}, {0, 20}})->Iterations(1);
+BENCHMARK(measure_snapshot)->ArgNames({"fill", "ipv6"})->ArgsProduct({{83, 93}, {0, 20}})->Iterations(1);
 
 }  // namespace
 }  // namespace seawall

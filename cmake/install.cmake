@@ -8,6 +8,8 @@ install(DIRECTORY deploy/ DESTINATION ${CMAKE_INSTALL_DATADIR}/seawall/deploy US
 install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright)
+# The program contains Chart.js.
+install(FILES ${chart_library_licence} DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright.chart.js)
 install(FILES deploy/systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME seawall.conf)
 install(FILES deploy/systemd/sysctl.conf DESTINATION lib/sysctl.d RENAME 60-seawall.conf)
 
@@ -26,7 +28,7 @@ set(CPACK_PACKAGE_DESCRIPTION "Trackers confirm real sessions from mirrored traf
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "ca-certificates, systemd | systemd-standalone-sysusers | systemd-sysusers")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "bird2, ca-certificates, systemd | systemd-standalone-sysusers | systemd-sysusers")
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/deploy/debian/postinst
   ${PROJECT_SOURCE_DIR}/deploy/debian/prerm ${PROJECT_SOURCE_DIR}/deploy/debian/postrm)

@@ -30,6 +30,17 @@ function(embed_text target file include_name)
   target_include_directories(${target} PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/generated)
 endfunction()
 
+# Lets the sources of TARGET get the remaining arguments, which are text files, as a list of {"NAME", "TEXT"} by
+# including INCLUDE_NAME.
+function(embed_text_files target include_name)
+  foreach(file ${ARGN})
+    cmake_path(GET file FILENAME name)
+    embed_text(${target} ${file} ${include_name}.d/${name}.inc)
+    string(APPEND entries "{\"${name}\",\n#include \"${include_name}.d/${name}.inc\"\n},\n")
+  endforeach()
+  file(CONFIGURE OUTPUT generated/${include_name} CONTENT "${entries}")
+endfunction()
+
 # Compiles NAME.bpf.cpp, and gives NAME.cpp the path of the object file in the macro SEAWALL_BPF_OBJECT.
 function(add_bpf_program name)
   find_program(bpf_compiler NAMES clang++-19 clang++ REQUIRED)

@@ -38,3 +38,28 @@ Soft state still connects all pairs of filters, and took 0.8 cores while idle.
 `scale-nodes` still fails (commit 5e998df, 32 cores, one run). The cluster starts, but its 64 filters saturate their 19 cores from the ramp on. Sessions were late from 12 s,
 810,000 packets were dropped, and one filter stayed in use while it was 20 s behind. It is unknown whether that filter would have found a replacement with 16 polls instead of 4:
 a replacement must answer within 100 ms, which a saturated filter may not.
+
+## A filter that is far behind
+
+That filter had two ways to stay in use, and unit tests reproduce both:
+
+| Cause | Change |
+|---|---|
+| No other filter answered it within 100 ms, so none counted as a replacement | It also withdraws when it is 400 ms behind a voter that answers in time and names another `ready` filter |
+| A reply that waits behind the log names only batches that have already arrived, so the filter did not seem behind at all | After 400 ms of late replies that name new sessions and a `ready` filter, it asks the routers, and withdraws if another filter answers |
+
+The first version withdrew on the late replies alone. The simulator showed that they can name a filter that has died since.
+The lab's router forwards no query, so only the first row applies there.
+
+## `scale-nodes` still fails
+
+| Commit | Result |
+|---|---|
+| 5038438 | No established packet dropped, but 4.8 million violations of P1 and 1.1 million of P4, from the ramp's first seconds. [False hints](false-hints.md) took a third of the filters' cores, and the primary's mirror queue was 16 s old. The host withheld 115 CPU-seconds. |
+| 6783108, with a limit on those hints | The run was stopped after 200 s, without a result. So was one in which the primary owned no flows, a change that was therefore not kept. |
+
+In both, the filters of a cluster of over 16 always read the log only every 10 ms. That was removed again: it adds to a delay that makes the
+[log seem congested](burst-of-joins.md#a-collapse-of-the-trackers), which may be why the ramp was slow. They still always pace the handover, which by arithmetic
+would otherwise take a fifth of each filter's core. Neither was measured by itself.
+
+The limit: in 5038438 a filter's worker, replication and BFD took 0.19 cores at 15 Mpps, so about 0.24 at the scenario's 20, and seven cores carry four filters each.

@@ -12,7 +12,7 @@ mistake, and 33 updates displaced the last good policy from the history.
 | **The declaration is policy, and the prefixes belong to updates** | Chosen. A push or rollback copies the current prefixes if the source is equal. There is nothing to merge, and replication, backup and atomic activation already exist. |
 
 The cost is that every activation carries the lists: with a million prefixes a timed block took 0.55 s, on three shared cores.
-Sending unchanged lists by hash would remove that; it is not built.
+[Deltas and reuse](tenants.md#edits) have since halved that.
 
 A push fetches a new source before it is applied. Starting empty and filling the list afterwards is simpler, but `allow` by country followed by
 `deny` would refuse everybody until the first download, and forever after a typing error.
@@ -37,3 +37,6 @@ publisher's CSV form. That push took 0.76 s.
 An update of a million random IPv4 hosts took 2.2 to 2.5 s from the command to the activation, with five nodes on three cores of a busy machine.
 The primary compiled the list seven times: for the preview, four times for the check of sessions, in the editor and for the activation. The check now
 reuses the running set for one of those.
+
+`bench/feed_update.py` replaces a hundredth of a million hosts five times, with seven nodes on eight cores of a busy machine. Four updates that
+were recorded took 1.71 to 1.84 s, and a session lost none of 21,564 packets through four filters.

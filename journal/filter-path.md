@@ -58,7 +58,8 @@ by remote address, in 16 KiB, and a zero count answers the look-up. The gain is 
 addresses have such sessions, or for a reflector on a higher port such as 11211. The benchmark's other floods came from port
 1000 and would have gained falsely, so they now use 2048. The roofline uses the same look-up and gains too.
 
-A filter over all keys was not built: at 32 MiB or more it is itself a page walk, and a false negative would drop a player.
+A filter over all keys was not built then: at 32 MiB or more it is itself a page walk, and a false negative would drop a player.
+It [came later](look-up-caches.md#floods-the-key-filter).
 
 ## Wrong guesses
 

@@ -96,7 +96,7 @@ than the 23% of the same flood at the game's port. It is now 77%.
 
 ## The admission table
 
-`docs/admission-results.md` has each row before and after. All 28 scenarios other than the two of carpet bombing passed on 4da936d.
+[Ranked admission](ranked-admission.md#before-and-after) has each row before and after. All 28 scenarios other than the two of carpet bombing passed on 4da936d.
 On 9d515dd, ten minutes earlier and at a load average above 100, 25 passed and three were invalid because the lab fell short.
 
 - Carpet bombing misses: 75% of UDP joins against 95%. The target assumes the retry records of a table of 25 million sessions.

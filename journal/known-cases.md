@@ -110,3 +110,53 @@ Each case ran once, unchanged, on two cores of a busy machine; the run was stopp
 | Failed | `K3/filters-cut-off`, which failed above too. `K1/stale-tracker`: the router had no route for 20 ms, for an unknown reason; on 13c320d with four cores it passed 6 of 6 runs. |
 | Invalid, as in earlier runs | Both of `replication-2`, `disks-2` and `api-1`; `expiry-15/long-absence`, `operator-1/capacity-restart`, `K9/corrupted-entries`, `api-2/rollback-target`, `api-3/edits-blocked`, `record-6/edits-blocked` |
 | Newly invalid | `answers-1/pending-push-unstarted-nodes`: its SIGTERM would break the insert quorum, so the filter now [waits](bugs/replicas-2-stops-break-a-quorum.md) |
+
+## Tier 1 of the operator, the packets and the rules, after 6783108c
+
+38 cases ran once, unchanged, on two cores of a busy machine. 22 passed, none failed and 16 were invalid. The 47 of the core did not run, nor did `connectors-3` and the last two of `K22`.
+
+| Invalid | Reason |
+|---|---|
+| `connectors-1`, `-2`, `-8`, `-11` | They read `deploy/router/bird.conf`, which `seawall router-config` has replaced |
+| Both of `expiry-2` | Their router never had three next hops; probably the same reason |
+| `review-9` | It edits a line that the initial rules no longer have |
+| Both of `verdicts-1` | The control failed; not examined |
+| Both of `api-1`, `api-2`, `api-3`, `record-6`, `record-3/drained-share-sessions`, `answers-1/pending-push-unstarted-nodes` | As in earlier runs |
+
+## Findings, tier 1 and the held cases, from 21649fcb to b25a2f26
+
+The cases ran from a copy, each on two cores of a busy machine. The findings and the core began on 21649fcb; the other cases and most reruns had the limiter of b25a2f26.
+
+| Cases | Total | Passed at once | Passed later | Failed | Invalid | Not run |
+|---|---|---|---|---|---|---|
+| Findings on 6a3d1eb | 22 | 21 | 1 | 0 | 0 | 0 |
+| Tier 1 | 88 | 50 | 22 | 1 | 10 | 5 |
+| `held` | 11 | 11 | 0 | 0 | 0 | 0 |
+
+The copy changes no assertion. Its pushes are confirmed, it has the `bird.conf` of 6a3d1eb, and one script imports a helper from its new module. Services whose sessions
+it imports as `short` have that class too, because an import now gets the longer of the two timeouts.
+
+The failure is `K3/filters-cut-off`, as above: 12 sessions lost 236 packets at `degraded` filters during the partition, which limit 2 allows.
+
+| Passed later | Before |
+|---|---|
+| The three of `replication-1`, the three of `record-1`, `disks-4/two-old-tables`, `record-3/drained-share-sessions`, `webhook-dual-stack` | Invalid until the copy had their adaptation. `two-old-tables` was then invalid once more, in the period of the next row. |
+| Two of `expiry-1`, `expiry-15`, `review-3/view-history`, `operator-4`, two of `operator-5`, `record-4`, `connectors-8`, `answers-1/pending-push-full-disks`, `K22/weak-quota`, `K22/crowd` | Invalid, `view-history` twice: the control or the harness was late. Builds and unit tests shared the cores, and for most of that time the host took 15 to 50% of the CPU time. The two of `K22` passed on four cores. |
+| `operator-5/rollback-hung-build` | Failed in that period: `filter-1` was `down` right after the rollback. One rerun passed, which does not rule out a race. |
+| `K22/weak-quota-upgrade` | Failed in that period: the router had no route during 10 s, and the recorder stalled 83 times. One rerun passed. |
+
+| Invalid | Intended change | Test that covers the bug |
+|---|---|---|
+| Both of `api-1` | A recovery waits for the missing voter | `AbandonedPushUndoesNoEditWhenTheSiteRestarts`, `AbandonedBatchOnAReturningDiskUndoesNoEdit` |
+| `api-2/rollback-target` | `rollback` undoes a push | `RollbackReachesNoFurtherThanTheLastPush`, `test_rollback_undoes_no_edit_that_its_node_missed` |
+| `api-3/edits-blocked`, `record-6/edits-blocked` | The same | `ApplyOnceAndSoonWheneverThePrimaryFails` |
+| `answers-1/pending-push-unstarted-nodes` | A stop that would break the quorum waits | `RestartedFilterRunsRulesWhileAPushCannotBeActivated` |
+| `operator-1/capacity-restart` | A lower `max_sessions` needs a restore | `SiteWithLessCapacityStaysDownAndKeepsItsImages` |
+| `K9/corrupted-entries` | A damaged filter breaks off its export | `DamagedEntriesDoNotSpread` |
+| Both of `verdicts-1` | The control expects a first fragment to pass before its datagram is complete | `KeepsThePairOfEveryLiveSessionThroughChurnAndAHold`; `review-9` passed too |
+
+| Not run | Earlier runs | Test that covers the bug |
+|---|---|---|
+| Both of `replication-2` | Always invalid: no snapshot starts | `SecondDonorBehindTheLiveStreamRevivesNothing`, `DivergedFilterResubmitsOnlyTheExpiredSessionThatHadAPacket` |
+| `review-3/long-absence` | Always invalid | `FilterThatMissedEveryRememberedViewRevivesNothing` |
+| Both of `disks-2` | They need four idle cores | `SixteenFiltersLoadOnceEachFromOneOverloadedTracker` |

@@ -12,7 +12,15 @@ first packets, and afterwards only a sign of life.
 | An nftables set | 0.33 to 0.36 Mpps in a prototype, and no room for the TCP rule |
 | **A BPF classifier at the egress of the tunnel** | Chosen. It pays for a clone of every packet, but serves `tc mirred` and both kinds of nftables `dup` alike, and its failure leaves a whole mirror. |
 
-The rate of the chosen design has not been measured; `bench/mirror_rate.py` is written for that.
+`bench/mirror_rate.py` measured the chosen design on veth, on an idle AMD EPYC virtual machine (commit a281da57). The figures are Mpps per router core, in three runs:
+
+| Traffic | No mirror | Whole mirror | Thinned | Packets per copy |
+|---|---|---|---|---|
+| 5,000 running flows | 0.77 to 0.81 | 0.23 to 0.28 | 0.46 to 0.51 | 16, with each flow's first packets |
+| Nearly every packet of a new flow | 0.71 to 0.90 | 0.24 to 0.28 | 0.23 to 0.24 | 1 |
+
+Thinning nearly doubles the router's rate for players, and costs up to a sixth where it can omit nothing. In one run of the scenario `thinned-mirror`, the trackers received
+3,425 packets per second, for 24,555 inbound ones and at least as many outbound: 7%.
 
 ## Expiry
 The last packet of a session may follow its last copy.

@@ -72,7 +72,7 @@ packets that it drops, because its workers exceed 85% of a core otherwise, and a
 
 | Mpps | Million per CPU-second | Delay p99, ms | Violations |
 |---|---|---|---|
-| 5.0 | 2.37 | 0.98 | 3,115,825 of P1 and 299,586 of P4, from 28 s into the ramp. The cause is unknown; the logs were not kept. |
+| 5.0 | 2.37 | 0.98 | 3,115,825 of P1 and 299,586 of P4, from 28 s into the ramp. The [trackers' cores were probably full](burst-of-joins.md#a-collapse-of-the-trackers). |
 | 6.8 | 2.91 | 9.5 | None |
 
 ## Other traffic and paths
@@ -128,6 +128,8 @@ Nanoseconds per packet on the AMD machine, at the scenarios' load, with 2 millio
 
 1.5 times 3.99 million means 167 ns. The kernel, the wake-ups, the page walks of the table and the flow cache, and the other threads
 take 138 of those, which leaves 29 ns for logic that now takes 80. Twice the rate means 125 ns, below that floor.
+
+That floor held only for that load, and for a look-up of every packet in the table: see [the caches](look-up-caches.md).
 
 Ideas that remain, with gains estimated from the profiles:
 

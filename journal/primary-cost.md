@@ -162,3 +162,52 @@ code after the changes above and before those to the trackers' workers.
   That is not proven. Hints cost more in that ramp (0.05 cores per filter), presumably because paused inserts left players without sessions.
 - `loaded-cluster` fills 96% of its table, where fair growth now refuses 41% of its joins. It passes, but yields no undisturbed propagation
   sample, so `bench/compare-builds` takes that figure from `replication_benchmark`. It was run only on 5 busy cores, with a cold rejoin of 3.3 s in one run and over 9 s in another.
+
+## The clock's stops in `scale-changes`
+The rate had fallen to 700,000 changes per second, with no tick for up to 18 s. Temporary counters recorded why the sequencer waited. All runs below
+had them, on 32-core AMD EPYC virtual machines. "Withheld" is the CPU time that the host did not give.
+
+**Two wrong guesses** were a regression in one commit, and the pace of a congested log, which stopped the sequencer for at most 1% of the time.
+Commit 21649fcb reached 0.66 million with 110 s withheld. With 5 s withheld, and without that pace, it reached 1.10 million.
+
+| During a stop, at 21649fcb | Measured |
+|---|---|
+| The sequencer waits for the [log's window](withdrawals.md#keeping-the-lease) | 85% of the time |
+| The window is congested; halved | 95%; 69% |
+| The filters report a batch after | 31 ms, as with no backlog |
+| A filter's core; the primary's thread | 78% busy; 67% |
+
+The load fills 88% of a filter's core, so any disturbance starts a backlog. A backlog fills the window, which makes the log congested. The window is then
+what the filters applied in 50 ms, and after halving in 25 ms, which is less than the round trip. It therefore shrinks until the halving ends, and the
+rate stays below the load. A tick needs a whole pass over the dirty entries, and those accumulate faster than they are reported.
+
+The limit is the filter's core: 0.44 of it goes to packets and hints, and a change cost 330 ns, which allows 1.7 million per second. A third of that cost was the
+address index. Commit 02eeccca prefetches it in a loop of its own, and a change then cost 275 ns, on another machine.
+
+One run each of `scale-active-sessions`, whose load exceeds that limit. All but the first have that prefetch:
+
+| Window | Million changes per second: mean; in a backlog | Result |
+|---|---|---|
+| Halved, 21649fcb | 0.95; 0.88 | No tick for 10 s; 133 violations of P1 and 42 of P4 |
+| Halved, with 44 s withheld | 1.05; 0.89 | It collapsed in the ramp: 6 million violations of P1 |
+| Never halved | 1.32; 1.81 | No violation. Lossy links need the halving. |
+| The same, and refreshes slow down while five filters have a packet backlog | 1.04; 1.37 | No violation, but one tick in 10 s |
+| Half of a mean over 300 ms | 1.29; 1.61 | No violation. Not chosen, because it reacts late to a lossy link. |
+| At most 128 KiB removed, and the slowest filters are not waited for | 1.42; 1.94 | No violation. Not chosen, because the slowest filter has no protection. |
+
+**Halving now removes at most 128 KiB**, which changes nothing below 5 MB/s. On a simulated clock, with a link of a million sessions per second and reports that take 25 ms,
+that raises the rate by itself from 0.29 to 0.68 million. `scale-changes`, in the order of the runs on one machine, all with the prefetch:
+
+| Variant | Withheld, s | Million changes per second | Fewest ticks in 5 s, of 18 | Verdict |
+|---|---|---|---|---|
+| At most 128 KiB | 13 | 1.06 | 2 | **Fails**; one filter also left `ready` without a fault |
+| Also: a filter with a packet backlog pauses its replication for 4 ms | 4 | 1.22 | 7 | Passes |
+| Halved | 1 | 1.27 | 9 | Passes |
+| At most 128 KiB | 1 | 1.28 | 15 | Passes |
+| Also the pause | 1 | 1.27 | 15 | Passes |
+
+So on a quiet host the prefetch alone passes, and these runs show no gain in the mean rate from the bound. The pause gained nothing measurable and was dropped.
+A combination of the bound, the 300 ms mean and the slower refreshes reached 0.95 million, also with one withdrawal, and with 6 failed joins. No run with plain halving had a withdrawal, so
+that may be the bound's price. No run dropped an established packet, but the added delay's p99 was 26 to 42 ms.
+
+What remains: the filters have too little headroom for a slow host, and above their limit ticks still take seconds.

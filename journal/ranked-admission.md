@@ -122,3 +122,61 @@ server was available. A cache was not built: replies bypass the filters.
 
 The mirror shows the challenge as the server's packet. Trackers took it for half of an exchange, so 100 of 100 blind flows got
 weak sessions at a silent server. They now ignore it.
+
+## Before and after
+
+`docs/admission-results.md` describes the scenarios and the machine. The figure is the share of joins unless the row names another. The rows of
+`carpet-bombing` are from dcdf16d instead of 0f8af25.
+
+| Scenario | Commit 1fad856 | Commit 0f8af25 |
+|---|---|---|
+| `one-source` | 0% | 100% |
+| `one-source-fast` | 0% | 100% |
+| `thousand-sources` | 0% | 100% |
+| `thousand-sources-pulsed` | 91% | 100% |
+| `thousand-sources-tcp` | 3% | 100% |
+| `hundred-thousand-sources` | 0.2% | 100% |
+| `other-port` | 0% | 100% |
+| `other-port-wildcard` | 0% | 100% |
+| `random-sources` | 53% | 100% |
+| `random-syn` | 100% | 100% |
+| `retrying-syn` | 100% | 100% |
+| `query-flood` | 16% | 100% |
+| `known-to-server` | 49% | 100% |
+| `known-to-site-100k` | 2% | 100% |
+| `known-to-site-200k` | 2% | 100% |
+| `unknown-5k` | 34% | 76% |
+| `unknown-20k` | 10% | 27% |
+| `random-ports-wildcard` | 75% | 100% |
+| `random-ports-wildcard-20k` | Not run | 73% |
+| `own-flows`: the server's TCP connections within 3 s, under 1 Mpps at random ports | 0.1% | 100% |
+| `own-flows`: its DNS requests, with one attempt and a round trip of 20 ms | 0% | 100% |
+| `own-flows-wildcard`: the DNS requests of an unlisted server | 0.3% | 100% |
+| `own-flows-no-attack`: both kinds, from any port | 52% | 100% |
+| `full-weak-quota`: packets of 100 players without a session, while every filter is drained | 56% | 100% |
+| `full-weak-quota`: their longest gap | 3,134 ms | 0 ms |
+| `full-table`: TCP joins elsewhere, while handshakes at 200 servers fill the table | 53% | 99.9% |
+| `full-site-weak-quota`: UDP joins elsewhere, while they fill the site's weak quota | 25% | 100% |
+| `bulk-session`: packets of one session at 500 Mbit/s, with 16 filters | 12% | 100% |
+| `carpet-bombing`: Attack packets per second that reach the servers | All; the lab then reached only 8.8 million | 493,000 |
+| `carpet-bombing`: UDP joins | 100% | 98.8% |
+| `carpet-bombing`: TCP joins | 100% | 99.8% |
+| `carpet-bombing`: Sessions that came later than 250 ms after their handshake | 38 | 0 |
+
+### The cost
+
+Times are from `build/filter_benchmark`, with 25 million sessions. The two builds ran alternately on one core of a busy machine, so
+compare the figures in pairs. The retrying flood was added to the released benchmark for this. Memory is the peak resident size of a
+filter with 100 sessions.
+
+| Figure | Commit 1fad856 | Commit 0f8af25 |
+|---|---|---|
+| Random UDP flood, ns per packet | 72, 97, 118 | 73, 102, 109 |
+| Random SYN flood | 98, 136, 146 | 68, 108, 102 |
+| Retrying UDP flood | 101, 170, 162 | 92, 129, 129 |
+| Carpet bombing | 105, 133, 151 | 144, 167, 173 |
+| The mix of `novagrid` | 68, 105, 107 | 103, 121, 115 |
+| Memory at `max_sessions` of 1 million (commit 05af49b) | 238 MB | 299 MB |
+| The same at 32 million | 1.27 GB | 1.45 GB |
+
+The times leave out sending. Commit 1fad856 forwards far more of a carpet, because it has no budget for the site.

@@ -154,3 +154,26 @@ The target of 1.5 GiB is missed. In MiB, with `max_sessions` of 32 million:
 
 Together these leave a tracker at 1,670 MiB, and a new layout would make every node of an upgrade start cold. Only index cells of 4 bytes reach
 the target. Their fingerprint of under 20 bits would let a blind packet pass the companion proof once in 30,000 tries, so the layout stays.
+
+## Cold: a short path for snapshots
+`table_benchmark` merged a snapshot of 25 million sessions, a fifth IPv6, with its address index, in 2.7 s on one Intel core. It now takes 1.7 to 2.2 s.
+
+| Change | Gain by itself, in one profile each |
+|---|---|
+| An absent key that fits into its home bucket takes a loop of its own, which reads ahead sequentially. That is nine tenths of a snapshot. | The merge: 1.3 to 0.8 s |
+| The index stores into an empty cell without a second search, prefetches inside that loop, and evicts without a branch | The index: 1.35 to 1.0 s |
+| Its two writers take turns by a mutex, so no store needs compare-and-swap | Not measured apart; the benchmark has one writer |
+
+The index now takes 16 ns for each of its 50 million cells, where bare random writes take 11.
+
+| Not built | Why |
+|---|---|
+| Sorting the index's updates into 256 ranges | The bare writes fall from 11 to 8.4 ns, which the sort would spend again |
+| Choosing a pair's bucket by its remote address, so that one cell serves both look-ups | It would halve the index's time and save 122 MiB. But the pairs of a large NAT then have one choice of bucket, and by calculation 3% of them would be lost at `max_sessions`. A third choice costs every look-up a cache miss. |
+
+## Warm: one collapse for many pages
+`MADV_COLLAPSE` first drains the page lists of other processors, even for a page that is huge already. One call per page took 70 ms of a warm start on an otherwise idle
+core, nearly all of it waiting. With one call per 64 MiB, and no more threads than allowed cores, the slower of two rejoins fell from 452 to 315 ms; one run each.
+
+What remains on one core, in ms: 40 for the process, 70 to zero the caches, 130 for the checksum, 60 to compile the rules, 45 to hash the program for its build id,
+and 40 or more for the other filters' hints.

@@ -1,4 +1,6 @@
-# The figures of release 0.1.0
+# The figures of the releases
+
+The sections before [version 0.2.0](#version-020) are of release 0.1.0.
 
 ## Problem
 Several earlier figures came from scenarios that were never committed. Every row of the [targets](../docs/performance.md)
@@ -111,3 +113,112 @@ within 30 ms.
 | `capture`; `coverage`; `upgrade` | 5; 13; 14 |
 
 [Sessions](../docs/sessions.md#time-at-full-size) has the times of the `sessions` commands.
+
+## Version 0.2.0
+
+Every run of commit `3d8a60f2`, in order, on two idle 32-core AMD EPYC virtual machines (family 25, model 1), each scenario in its own network namespace.
+Stolen time is in CPU-seconds, for the whole machine. The longest propagation includes the ramp. Joins are those at flooded
+servers in the timed part; all others succeeded there.
+
+### Against 6a3d1eb
+
+```sh
+bench/search-rate scenarios/MIX.toml --steps 1 --initial-factor FACTOR --seed $RANDOM --old-binary BUILD/seawall
+```
+
+That command is equivalent to what ran, one run at a time. The factor of `3d8a60f2` rose by 0.15 after a lossless run, and fell by 0.15 after any other.
+So no load has three lossless runs. [Performance](../docs/performance.md#lossless-scrub-rate) quotes the highest load at which every run was lossless.
+
+| Mix | Build | Factor | Seed | Stolen | Mpps | Million per CPU-second | Delay p50; p99; max, ms | Propagation p99; max, ms | Joins: all; TCP, % | Slowest rejoin, s | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Flood | 6a3d1eb | 1 | 28068 | 1 | 9.99 | 4.03 | 0.32; 0.78; 11 | 11.0; 245 | 99.5; 97.1 | 2.66 | None |
+| Player | 6a3d1eb | 1 | 19062 | 0 | 4.99 | 2.20 | 0.30; 0.61; 4.7 | 11.3; 284 | 100 | 2.78 | 517 of P1 |
+| Flood | 3d8a60f2 | 1.3 | 77466 | 0 | 12.84 | 5.19 | 0.47; 1.38; 27 | 13.6; 71 | 98.4; 93.2 | 2.57 | None |
+| Player | 3d8a60f2 | 1.4 | 90804 | 1 | 6.79 | 3.11 | 0.45; 0.91; 5.8 | 13.6; 46 | 100 | 2.49 | None |
+| Flood | 3d8a60f2 | 1.15 | 26419 | 0 | 11.42 | 5.40 | 0.42; 0.75; 9.5 | 13.1; 27 | 99.3; 97.3 | 2.29 | None |
+| Player | 3d8a60f2 | 1.55 | 71550 | 0 | 7.47 | 3.33 | 0.46; 0.99; 42 | 13.6; 70 | 100 | 2.79 | None |
+| Flood | 6a3d1eb | 1 | 27950 | 1 | 9.99 | 4.06 | 0.31; 0.69; 6.2 | 11.0; 267 | 99.5; 96.9 | 2.78 | 42 of P1 |
+| Player | 6a3d1eb | 1 | 52291 | 120 | 4.99 | 1.78 | 0.45; 5.25; 14 | 17.4; 1,026 | 100 | 4.26 | 473,747 of P1 |
+| Flood | 3d8a60f2 | 1.3 | 4664 | 2 | 12.84 | 5.11 | 0.49; 2.82; 14 | 13.6; 81 | 99.1; 95.9 | 2.75 | None |
+| Player | 3d8a60f2 | 1.7 | 96703 | 0 | 8.14 | 3.53 | 0.48; 2.50; 14 | 13.6; 40 | 100 | 2.38 | None |
+| Flood | 3d8a60f2 | 1.15 | 52239 | 0 | 11.42 | 5.43 | 0.42; 0.75; 4.5 | 13.1; 48 | 99.2; 95.2 | 2.08 | None |
+| Player | 3d8a60f2 | 1.55 | 3776 | 1 | 7.48 | 3.36 | 0.46; 0.94; 6.7 | 13.6; 53 | 100 | 2.36 | None |
+| Flood | 6a3d1eb | 1 | 36718 | 0 | 9.99 | 3.71 | 0.35; 6.66; 15 | 11.0; 230 | 99.3; 95.5 | 3.05 | None |
+| Player | 6a3d1eb | 1 | 33370 | 1 | 4.99 | 2.09 | 0.31; 0.69; 6.8 | 11.5; 355 | 100 | 2.90 | 179,084 of P1 |
+| Flood | 3d8a60f2 | 1.3 | 91867 | 0 | 12.84 | 5.86 | 0.42; 0.75; 4.5 | 13.1; 29 | 98.8; 95.8 | 2.02 | None |
+| Player | 3d8a60f2 | 1.7 | 48805 | 0 | 8.15 | 3.68 | 0.46; 0.93; 8.0 | 13.6; 35 | 100 | 2.12 | None |
+| Flood | 3d8a60f2 | 1.45 | 90975 | 1 | 14.27 | 5.87 | 0.46; 3.26; 12 | 13.1; 33 | 98.9; 94.7 | 2.52 | None |
+| Player | 3d8a60f2 | 1.85 | 67004 | 0 | 8.76 | 3.50 | 0.56; 123; 171 | 13.3; 271 | 100 | 2.58 | 76 of P1, 55,561 of P4, 4 of P5 |
+
+The violations of 6a3d1eb began in the ramp. Those of the last run began 1.5 s into the upgrade, when two workers carry the whole load; it lost 55,543 established
+packets and had one withdrawal. Its violations of P5 were not examined. No other run had a loss or a withdrawal, and the lab detected no stall in any.
+
+### At the scenarios' own load
+
+Each row is two runs at once, on CPUs 0 to 15 and 16 to 31 by `taskset`. A cell has the seed, the million packets per filter CPU-second, and the p99 delay in ms.
+
+| Stolen | `flood-heavy` | `player-heavy` | Violations |
+|---|---|---|---|
+| 23 | 17148; 4.05; 1.06 | 86727; 2.37; 0.86 | **`flood-heavy`**: 101,170 of P1 and 13,035 of P4, from 4.6 s into the setup; propagation of 5,000 ms |
+| 20 | 46871; 4.17; 0.98 | 57119; 2.46; 0.83 | None |
+| 2 | 5879; 4.25; 0.83 | 66963; 2.47; 0.77 | None |
+| 2 | 97350; 4.35; 0.82 | 92173; 2.52; 0.77 | **`player-heavy`**: 6,294 of P1, from 43.6 s, at the ramp's end; propagation of 290 ms |
+| 0 | 76106; 4.44; 0.82 | 97537; 2.63; 0.74 | None |
+| 1 | 72987; 4.45; 0.82 | 71577; 2.54; 0.78 | None |
+| 1 | 43462; 4.38; 0.82 | 75007; 2.61; 0.74 | None |
+| 0 | 40241; 4.35; 0.82 | 96700; 2.61; 0.75 | **`player-heavy`**: 9,170 of P1 and 3,704 of P4, from 2.0 s into the setup; propagation of 5,000 ms |
+| 1 | 82853; 4.48; 0.82 | 55033; 2.65; 0.75 | None |
+| 2 | 59245; 4.21; 0.83 | 10202; 2.50; 0.75 | None |
+| 1 | 704; 4.60; 0.78 | `speed/all-defences`: 15481; 4.62; 0.83 | None |
+
+- The first violation of P4 in both runs was a join to a server that was not flooded, with no reported pressure that applied to it. The host took no time from the second,
+  so it is not the cause there. The logs were not kept. [An earlier ramp](burst-of-joins.md#what-remains) failed from its first seconds too. None of the 12 ramps above, which had the machine to themselves, did.
+- No run lost an established packet or had a withdrawal. The slowest rejoin of a run took 2.4 to 3.2 s.
+- The last row does not give the defences' cost: a scenario does not inherit its base's faults, so `speed/all-defences` has no upgrade and pays for no rejoin.
+- `scale-changes` and `scale-sessions` were not run with this commit.
+
+### Per packet
+
+Mpps per core in the three rounds of `sudo bench/run --only per-packet`:
+
+| Work | nftables | Sockets | AF_XDP | Routed | Bare loop on AF_XDP |
+|---|---|---|---|---|---|
+| Drop | 0.69, 0.69, 0.67 | 0.36, 0.46, 0.36 | 0.81, 1.18, 0.74 | 0.93, 0.70, 0.76 | 1.17, 0.65, 0.72 |
+| Forward | 0.44, 0.40, 0.40 | 0.16, 0.18, 0.16 | 0.52, 0.43, 0.58 | 0.53, 0.44, 0.58 | 0.51, 0.57, 0.51 |
+| `flood-heavy` | | 0.27, 0.27, 0.27 | 0.83, 0.66, 0.82 | 0.70, 0.73, 0.82 | |
+| `player-heavy` | | 0.17, 0.17, 0.18 | 0.56, 0.40, 0.48 | 0.52, 0.50, 0.52 | |
+
+Commit `0f8af25` had medians of 0.97 and 0.45 on AF_XDP, against 0.61 and 0.46 for nftables, on another machine. Both lie within these ranges, so the
+change from 1.6x and 1.0x to 1.2x for both is not shown to be the code's.
+
+### An earlier commit
+
+Commit `a4d5bc5e` alternating with `6a3d1eb`, every run. The two scenarios ran at once, on 16 cores each:
+
+| Traffic | Build | Load, Mpps | Million per CPU-second | Over the median of `6a3d1eb` | Delay p99, ms | Verdict |
+|---|---|---|---|---|---|---|
+| `flood-heavy` | `6a3d1eb` | 10.0 | 3.51†, 3.80, 3.84 | | 10.8, 13.1, 1.8 | None is lossless; two have late sessions |
+| | `a4d5bc5e` | 11.4 | 4.78, 5.10 | 1.26, 1.34 | 0.91, 0.88 | Lossless |
+| | | 12.8 | 5.06 | 1.33 | 5.5 | No violation |
+| `player-heavy` | `6a3d1eb` | 5.0 | 1.88†, 1.94, 2.00 | | 65, 1.9, 1.5 | None is lossless; two have violations |
+| | `a4d5bc5e` | 5.9 | 2.60, 2.85 | 1.34, 1.47 | 1.9, 1.7 | No violation |
+| | | 6.6 | 2.82 | 1.45 | 3.3 | No violation |
+
+† The host withheld 105 CPU-seconds from this pair of runs.
+
+- In `flood-heavy`, with both builds, 95 to 97% of the joins succeed in the worst of the lab's groups of joins; a [shed](../docs/filtering.md#overload) attempt needs a retry.
+- The 40 s that count hold about 13,000 changes of sessions per second, against 130,000 or more with `6a3d1eb`. So a part of the gain is not the packet path's.
+- With the machine to itself, a precursor of `aa450de4` was lossless in one run each: `flood-heavy` at 11.9 Mpps with 5.39 million, and `player-heavy` at 6.6 Mpps with 3.09
+  million. At 10.0 Mpps it reached 4.35 million, with a p99 of 1.5 ms. `6a3d1eb` did not run in turns with it.
+
+Nanoseconds per packet of the `flood-heavy` run with 4.78 million, by sampling. The target allows 175:
+
+| Part | ns | Bound by |
+|---|---|---|
+| The worker's time in the kernel | 59 | Copies, and the cost of each message |
+| Session look-up | 20 | Page walks, despite [a Bloom filter](look-up-caches.md) |
+| Refusal cache and shedding | 23 | The records of attempts: page walks again |
+| Validation and keys | 13 | Instructions |
+| Rules, challenges, admission, counting and output | 40 | Instructions, in many small parts |
+| Other threads, over half of it for three cold rejoins | 38 | [The address index and the merge](rejoin.md#cold-a-short-path-for-snapshots) |
+| Wake-ups and whatever else the samples miss | 16 | |

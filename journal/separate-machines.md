@@ -131,3 +131,29 @@ When the lab prints `filter-crashes`, cut the power of `filter-1` to `filter-4`;
 within 5 s. For the partition and the upgrade, run `scenarios/scale-machines-upgrade.toml` in the same way; its header gives the times.
 The smallest cluster that answers this has 41 machines: 32 with two filters each, 8 trackers and the lab. Put each period's nodes
 on machines that have no others.
+
+### Three runs with agents, on machines that stalled
+The first two used commit f719d86, the scenarios as shipped, BFD at 3 x 20 ms and an MTU of 1500. The agents removed the limit of the lab's link: its interface dropped 3 of
+2.5 million packets. But the hypervisors withheld up to 43% of a VM's time (steal time), so neither run passed.
+
+| | `scale-machines`, seed 30087 | `scale-machines-upgrade`, seed 26609 |
+|---|---|---|
+| Machines | 41, with two filters on each of 32 | The 33 of 55 with the least steal time in a 10 s test, with two or three filters on each of 24 |
+| Faults | Power loss of four filters, and of the primary | A partition of two trackers and eight filters; two trackers and four filters upgraded from 6a3d1eb |
+| Steal time | Up to 43%, and over 15% on 14 VMs | Up to 43%; 5% or more on all but one |
+| Violations | None, in 5.1 million P1 samples; no established packet dropped; 372 lost on the way to a failed filter | 77,000 of P1 and 3.7 million of P2, from the ramp on |
+| Rejoins | 5, within 2.2 s | 6, within 1.1 s |
+| Failed because | Propagation reached 496 ms, when a stall replaced the primary, and 206 checks failed near stalls. Six nodes of the four worst VMs were out of use at the end. | The violations |
+
+Selecting machines did not help: the steal time moved within minutes, and the worst VM of the second run had measured 0%.
+
+The second run's violations are mostly, and perhaps all, the lab's. Every example in its report is at one of the three VMs whose agent lost its connection, 25, 13 and 2 times, and the
+eight filters there counted 500,000 drops of any kind, the flood included. The lab had taken packets that were queued in such a connection for drops. They now make a run invalid.
+
+A third run repeated `scale-machines-upgrade` (a draft of commit 984bc88d, seed 31896) on 15 larger VMs, with four or eight filters on each, because fewer hosts might stall less.
+Steal time still reached 28%, and the run **failed** too. New sessions paused for at most 319 ms, and the six nodes were upgraded with rejoins of at most 0.63 s. But propagation reached 1.5 s,
+1.5 million packets and probes were lost in the relay, and 14 violations of P1 and 1,350 of P2 remained. Its examples lie within 2 ms, at one VM with 24% steal time whose connection was
+reset twice. The probable cause is that the lab learned of that connection's queue only from a late heartbeat, after it had judged the packets. It now notices the missing heartbeat instead. No run has confirmed that.
+
+The question therefore stays open for a partition and an upgrade, and for the propagation time. It needs machines with dedicated cores. On slow links, the audit of each returning
+filter adds load where a stall has just been, so fewer probes per rejoin may also be needed.

@@ -22,3 +22,15 @@ time and no delete record, and recording must not slow replication.
 - Merging in one pass joined one tracker's lone start with a later session's end. Exact matches now come first.
 - Reading the precise wall clock per session was 3% of the replication thread at 1 million handshakes per second. It
   reads the coarse clock now.
+
+## The last 0.1 s before every tracker is killed
+
+A start is in memory until the next write. No option closes that window with one rule and without a cost to replication, so the history reports the gap instead. None was built.
+
+| Option | Why not |
+|---|---|
+| Write before the batch is acknowledged or streamed | A slow disk would delay sessions |
+| Append to a mapped file | A page fault or write-back stalls the replication thread in the same way |
+| Wake the writer for each batch | A system call per batch, and the window only shrinks |
+| Keep the pending blocks in retained memory | A second crash-consistent format, whose blocks must be matched with those on disk. It does not cover a cold start or a power loss. |
+| Derive starts from the replayed log | The log has no wall time, and there a refresh looks like an insert |

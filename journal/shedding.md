@@ -160,6 +160,18 @@ busy machine, whose runs differ by up to 10 ns. The new build ran ten times as m
 
 A worker at its limit therefore overflows its queue slightly earlier.
 
+In `full-attack`, a reflection at 22,500 servers made all of them count as flooded, so that level shed the last packet of their handshakes. After two
+retransmissions the tracker had evicted the SYN-ACK, and the session was [late](where-the-time-goes.md). Packets from low ports and later TCP segments now have counters
+of their own, in separate ranges, because one hash over address and kind would let neighbouring addresses collide. Counting took 12% of a core at that level, 70% of it
+in one load, so it is now prefetched and has no branch on the count. Tests: `LastLevelAdmitsJoinsAtTheTargetsOfAWideReflection` and `LastLevelCompletesAHandshakeDuringASynFlood`.
+
+Together the two changes cost what the old code did. Medians of ten alternating runs as above, on a machine whose runs differ by a factor of two:
+
+| Counters | Ten servers | All servers | Reflection | novagrid |
+|---|---|---|---|---|
+| By address | 43 | 59 | 23 | 66 |
+| By address and kind | 44 | 55 | 23 | 64 |
+
 ## Not built, or wrong
 
 - A bitmap of occupied buckets would spare the look-up its page walk, but only in a nearly empty table, such as the scenarios' own.

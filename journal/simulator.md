@@ -46,8 +46,8 @@ The first dirty-bit mutant only removed one of two resend paths and failed no se
 
 ## Not simulated
 
-Half-open flows and provisional entries (they never reach replication), proof upgrades, bandwidth and scale, more than
-one router, and races between real threads.
+Half-open flows and provisional entries (they never reach replication), proof upgrades, bandwidth and scale,
+and races between real threads.
 
 ## The first campaign of 100,000 seeds
 Seeds 1 to 100,000 had one violation: in seed 70700 a view change restarted the 3 s wait for a dead node's resubmission,
@@ -101,3 +101,54 @@ The seed is now a unit test. Both campaigns simulated 577 hours:
 | 49ba945 | 600001 | 14,000 | 0 |
 
 All but 509182 fail on 5d781e5 too.
+
+## Failing seeds after the first sites
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 449685 | The primary forgot a grant after 100 ms of silence | A grant ends only when its node reports it, restarts, or has polled for longer than its request lasts. A field in the summary would say so directly, but wire version 2 lacks it. |
+| 401299 | A lagging filter kept choosing the most advanced upstream, whose batches were lost | An upstream with a recent gap ranks last. Rotating after every missed target was rejected on paper: it restarts streams in an overload. |
+| 5568 with sites | Jitter made the log congested, and a sixteenth of a chunk of 128 bytes is under one entry | The window holds at least 8 entries. Real chunks always gave 512. Scaling the uncongested window by the link's delay was a wrong guess. |
+| 3602303 with sites | A filter waited 30 ms for a batch from a primary that had been silent for 120 ms, and then lacked time for a round trip of 60 ms | It changes its upstream at once when the primary has been silent for 100 ms, instead of 150 |
+| 4300038 with sites | After a restart of all voters, a tracker kept a filter as its upstream for 1.5 s, and that filter returned to the tracker. The next batch reached neither in time for the filter's lease. | A tracker leaves a filter after 100 ms once two intact voters answer. Refusing a subscriber as an upstream would miss longer cycles. |
+| 4491 | A power loss lost the record of a longer timeout, which a later rule set had replaced on disk | Voters sync such a record at once. The check of the thinned mirror applies to every seed again. |
+| 440309 | The checker's: its tolerance for a corrupted entry started at a sample's tick, which was 7 ticks old. The node named no later version. | It reads the node's tick |
+| 3303456 | The checker's: a filter counted as a replacement from its session with any router, 0 ms after it had returned to the one in question | It counts per router |
+
+Basic seed 3263 then showed that a filter with late input withdrew for one that had died since; it now needs a router's answer. The routers had never forwarded such
+queries in the simulator, and now do in half of the seeds.
+
+## Checks that had become weaker
+
+| Check | Result |
+|---|---|
+| Pattern `last-holder` | It commits until the fault again. In 600 seeds, every lost session was within three link delays of its commit, and so had reached no survivor: limit 3. The test excuses no older one. |
+| Clock stops | A filter is excused only if every router that uses it missed the stop |
+| `SlowPrimaryOfSeventyTwoNodes…` | At 8 s, nodes resent 1,112 of 1.3 million queued refreshes after 200 ms. They now send only the nonce, and the test waits 8 s. |
+| `test_protection_evidence.py` | It runs with a whole mirror and 5 clients, and with a thinned one and 15 |
+| Fairness of the site limits | Not restored. Two busy filters get 0.356 and 0.343 instead of 0.35 each, probably because the borrowing rate oscillates and only one can use its peaks. Their sum is exact. |
+| Reports per filter | Not restored. At 200 per second instead of 1,000, a moving stream lost 5,656 packets at 64 filters, and a flood at three sites passed 2.33 limits. |
+| `p3-no-rollback` of `tests/independent` | Wrong in 2 of 10 runs on a busy machine. A failover lost a set that had never run, and the primary rightly activated the previous one under the next number. The check now knows that case. |
+
+## Campaigns after those fixes
+
+| Commit | Kind | First seed | Valid seeds | Seeds with a violation |
+|---|---|---|---|---|
+| e9e6af8b | `--sites` | 3600001 | 10,000 | 3602303, fixed above; 3 [late expiries](late-expiry.md) |
+| 6783108c | One site | 3700001 | 10,000 | 1 late expiry; 3703516 |
+| bc17c279 | `--sites` | 3800001 | 3,000 | 1 late expiry |
+| ac42d612 | One site | 4000001 | 4,000 | [4000427](bugs/simulated-revivals.md); 4004355, a late expiry after a power loss, which passes on 35f9141c |
+| ac42d612 | `--sites` | 4100001 | 3,000 | 0 |
+| 35f9141c | One site | 4200001, 4400001 | 7,000 | 0 |
+| 35f9141c | `--sites` | 4300001, 4500001 | 7,000 | 4300038 and 4500131, with one cause, fixed above |
+| ef9174e0 | One site | 5000001, 5200001 | 17,000 | 0 |
+| ef9174e0 | `--sites` | 5100001 | 1,000 | 0 |
+| 4b1f359d | `--sites` | 5300001, 5400001 | 9,000 | 0 |
+| 78fed08c | One site | 7100000, and then every 10,000th, in batches of 500 | 14,000 | 7290465, open: a paused voter with a corrupted entry resumes, and another session returns. The cause was not traced. |
+| 7cc303be | `--sites` | 8100000 | 2,000 | 8100337, open: a session expires late after a site's power loss at a nearly full table. It fails alike on 78fed08c and 8f991194, and was not traced. |
+| 8f991194 | `--sites` | 8200000 | 1,500 | 0 |
+
+From ac42d612 on, the campaigns ran in batches of 1,000 valid seeds, whose first seeds are 2,000 apart. From 35f9141c on, they check the [new bound](late-expiry.md) of P5.
+
+In 3703516 one of two voters loses its disk, and the other's image has a corrupted entry. No table is left, and the site asks for `seawall restore`, as documented.
+The simulated operator restored only after two lost disks, so the run never ended. An image that a voter discards after a corruption of its own table now counts as a lost disk.

@@ -56,3 +56,27 @@ Three trackers and three filters behind BIRD, with node-minecraft-protocol as cl
 
 The client needs 533 MB, so the suite has a small one of its own. While no source is refused, the gate adds 0.2% to the instructions of `flood_heavy` in
 `filter_benchmark`, counted by callgrind. Timings on that machine varied by 20% between runs and showed nothing.
+
+## The cost of a rate per source
+
+A `rate_limit` rule with `per = "source"` and no address matches every packet without a session, which then left the header screen for the
+parser and the matchers, and waited for its line of the table. In a profile of one filter under a tenth of `speed/all-defences`, on a busy machine:
+
+| Build | Samples of the table | Of the parser and the matchers | Million packets per CPU-second |
+|---|---|---|---|
+| `flood-heavy`, without the rule | 0 | 0 | 3.95 |
+| Before | 2,646 | 1,323 | 2.97 |
+| The screen applies the rule, with a prefetch, and compares 4 slots without a branch instead of 8 with | 551 | 0 | 3.98 |
+
+One run each; the last figure varies by a quarter there. A rule with an address or a payload still takes the slower path, for its own packets only.
+
+At full size, with `flood-heavy` and `speed/all-defences` side by side on one idle 32-core machine and commit 73b5f04, in million packets per filter CPU-second:
+
+| `flood-heavy` | With every defence | Cost | Violations of the latter |
+|---|---|---|---|
+| 5.16 | 4.59 | 11% | None |
+| 4.94 | 4.46 | 10% | 270,733 of P1 and 208,034 of P4, from 2 s into the ramp |
+| 5.17 | 4.63 | 10% | None |
+
+So the target of 10% is just missed. Sampling the charges while no source is near its rate would meet it here, but only because this scenario's rate is
+far above a real one, so it was not built.

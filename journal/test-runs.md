@@ -278,3 +278,28 @@ So a higher priority only moves the shortage of CPU time to the nodes, and it wa
 
 Two of 10,000 valid runs from seed 51000000 have a violation, as they do on bee88f8. Seed 51010839 is [seeds-8](bugs/seeds-8-stopped-clocks-revive-a-session.md).
 In seed 51012016, five of seven nodes lose their disks while a sixth is paused, and a filter runs older rules. Those faults match [checks-6](bugs/checks-6-older-rules-without-a-holder.md); the run was not traced.
+
+## The package under systemd
+
+The suite installs the package into a directory and only reads its units. So the package of commit f5d0ca87 was once installed with `apt-get` on a minimal Debian 12 in an
+emulated machine, and set up as the manual says: three trackers and two filters under their units, each in a network namespace, one filter on AF_XDP with the
+documented capabilities, and a router from `router-config` with BGP. BFD ran at 300 ms, because of the emulation.
+
+| Step | Result |
+|---|---|
+| Installation, start as the user `seawall`, BGP and BFD | All five nodes `ready` and routed, with the documented priorities |
+| `tunnels create` | **Failed** at first: nftables resolves the name `gre` through `/etc/protocols`, which a minimal system lacks. The script uses the number. |
+| Six HTTP requests through the filters, in `observe` | All answered, with six strong sessions |
+| `seawall upgrade` with `systemctl restart`; SIGKILL of a filter | Complete; every start was warm, and no session was lost |
+| `apt-get remove` with the whole cluster on the machine | Was still waiting when the run was ended, presumably for the stops that a cluster refuses to its last nodes |
+
+## Repeated runs on a slower processor
+
+The system and interoperability tests ran file by file on an Ice Lake virtual machine, two or four files at a time on 8 cores. A hook recorded the values of
+passing comparisons, the waits that used over 30% of their timeout, and the lab's reports.
+
+| Finding | Result |
+|---|---|
+| `slow-filter` failed in every run | [Three defects of the product](withdrawals.md#on-a-slower-processor) |
+| Scenarios, admission cases and two interoperability tests failed in bursts | The host took 15 to 50% of the CPU time while other jobs saturated the machine, with stalls of up to 6.5 s. Check the column `st` of `vmstat` first. |
+| A pause of 25 ms for one node after another, to expose a read that follows an asynchronous write | 22 of 22 runs of eleven files passed |

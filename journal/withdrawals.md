@@ -48,6 +48,24 @@ With a tenth of its core for 10 s, a filter withdrew 5 times and lost no packet.
 Holding a node is harmful when all flap, as on a lossy network: the next brief withdrawal would leave half of four filters. A flapping node therefore waits only
 while the others have been stable. The count is in memory, so a crash loop is left to the supervisor.
 
+### On a slower processor
+
+On an Ice Lake virtual machine `slow-filter` failed 7 of 7 runs, with 406 to 557 ms of loss in the five that were read. No queue overflowed. The packets
+that the filter held when it withdrew waited for over 1 s, which the lab counts as lost.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| After `SIGCONT` the kernel restarts `ppoll` with the time that remained, so a timeout of 10 ms took 90 ms | Iterations of 77 to 92 ms in "waking up", with two blocking waits per stop | The replication and BFD threads, and all other users of `Wakeup`, sleep on a timerfd |
+| The backoff ended if no report of the backlog came for 20 ms | The filter was `ready` for 22 to 61 ms with its old queue | It waits until it has had no backlog for 120 ms |
+| Shedding began after 65,536 packets of a backlog, and its last level after three times as many | By estimate, that took over half a second at a tenth of a core | An age that grows by 100 ms while the worker reads shows the overload after 8,192 packets |
+
+| Build, four runs each | Longest delay, ms | Loss, ms |
+|---|---|---|
+| The first two changes, not measured apart | 829 to 997 | 0 to 5 |
+| All three | 421 to 490 | 0 |
+
+`poll` keeps its deadline through a stop, but counts only milliseconds. The workers keep `ppoll`, to spare them a system call per sleep.
+
 ## A hung replication thread
 
 | Option | Result |

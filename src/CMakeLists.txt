@@ -23,5 +23,9 @@ set_source_files_properties(base/version.cpp PROPERTIES COMPILE_DEFINITIONS SEAW
 
 embed_text(seawall_rules ../profiles/shipped.toml rules/shipped_profiles.inc)
 embed_text(seawall_rules ../profiles/queries.toml rules/shipped_queries.inc)
+embed_text(seawall_cli ../deploy/router/tunnels cli/router/tunnels.inc)
 embed_text(seawall_node node/admin/status_page/index.html node/admin/status_page/index.html.inc)
 embed_text(seawall_node node/admin/status_page/status.js node/admin/status_page/status.js.inc)
+embed_text(seawall_node node/admin/status_page/status.css node/admin/status_page/status.css.inc)
+file(GLOB console_assets CONFIGURE_DEPENDS node/console/assets/*)
+embed_text_files(seawall_node node/console/assets.inc ${console_assets} ${chart_library})

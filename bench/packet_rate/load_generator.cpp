@@ -53,7 +53,7 @@ BatchSender open_frame_sender(const TestCase& test_case) {
 }
 
 size_t get_packet_size(const TestCase& test_case) {
-  if (test_case.loop == Loop::kKernel) return test_case.datagram_size - kVxlanHeaderSize;
+  if (!test_case.has_tunnel()) return test_case.datagram_size - kVxlanHeaderSize;
   return test_case.datagram_size + (test_case.path == Path::kBatched ? 0 : kOuterHeaderSize);
 }
 
@@ -94,7 +94,7 @@ void LoadGenerator::write_packet(const PacketSpec& spec, size_t index) {
   }
   const LinkSpec link{.destination_mac = kVethFilterMac};
   Bytes datagram = build_datagram(spec, link);
-  if (test_case_.loop != Loop::kKernel) {
+  if (test_case_.has_tunnel()) {
     datagram = build_datagram({.source = kVethRouter.address,
                                .destination = kVethFilter.address,
                                .source_port = kVethRouter.port,

@@ -37,7 +37,7 @@ Enum read_choice(const nlohmann::json& object, const char* key, std::initializer
 TestCase parse_test_case(const nlohmann::json& object) {
   const Workload workload;
   return {read_choice<Loop>(object, "loop", {"filter", "shedding", "roofline", "mirror", "kernel"}),
-          read_choice<Path>(object, "path", {"batched", "sockets", "xdp"}),
+          read_choice<Path>(object, "path", {"batched", "sockets", "xdp", "routed"}),
           {object.value("player_percent", 0U),
            read_choice<Attack>(object, "attack", {"mixed", "udp", "syn", "reflection", "novagrid"}),
            object.value("ipv6_percent", workload.ipv6_percent), object.value("target_count", workload.target_count),
@@ -98,8 +98,13 @@ class Trial {
     start_generators(test_case_.session_count != 0 ? test_case_.session_count : site.session_count);
     std::this_thread::sleep_for(duration / 4);
     const std::array<double, 3> before = read_totals();
-    std::this_thread::sleep_for(duration);
-    const std::array<double, 3> after = read_totals();
+    // A period in which other processes keep the workers from running has no rate.
+    std::array<double, 3> after = before;
+    for (const Instant deadline = read_clock() + 20s; after[0] == before[0] || after[2] == before[2];) {
+      if (read_clock() > deadline) throw Error("the workers have processed no packet in 20 s");
+      std::this_thread::sleep_for(duration);
+      after = read_totals();
+    }
     verify_verdicts();
     const double packet_count = after[0] - before[0];
     return {{"packets_per_second", packet_count / (after[1] - before[1])},
@@ -111,9 +116,14 @@ class Trial {
     UdpPortOptions options{.local = sink_ ? Endpoint{sink_->get_local_endpoint().address} : kVethFilter};
     options.receive_interval = kWorkerReceiveInterval;
     options.offloads = test_case_.path == Path::kBatched;
+    std::optional<RoutedLinkOptions> routed_link;
+    if (test_case_.path == Path::kRouted) {
+      routed_link = {test_case_.interface_name, test_case_.interface_name, {{kVethRouter.address, kVethNextHop}}};
+    }
     auto port = PortGroup({.udp = options,
                            .xdp_interface = test_case_.path == Path::kXdp ? test_case_.interface_name : "",
-                           .has_source_port_per_flow = test_case_.path != Path::kBatched})
+                           .has_source_port_per_flow = test_case_.path != Path::kBatched,
+                           .routed_link = routed_link})
                     .open_port(0);
     channels_[index].destination = port->get_local_endpoint();
     channels_[index].worker_index = index;

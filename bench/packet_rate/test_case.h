@@ -20,6 +20,7 @@ enum class Path : uint8_t {
   kBatched,  ///< Loopback, with UDP_SEGMENT and UDP_GRO.
   kSockets,  ///< One frame at a time over a veth pair, to a UDP socket or to the kernel's forwarding.
   kXdp,      ///< The same, to an AF_XDP socket.
+  kRouted,   ///< The same without the tunnel, as the kernel gets them.
 };
 
 struct TestCase {
@@ -35,6 +36,8 @@ struct TestCase {
   int napi_pid = 0;            ///< The kernel thread that receives for the interface, on the worker's core.
   int next_hop_napi_pid = 0;   ///< The one that receives what is forwarded, on the last core.
   uint32_t session_count = 0;  ///< That the players' packets are drawn from; 0 for all of the site's.
+
+  bool has_tunnel() const { return loop != Loop::kKernel && path != Path::kRouted; }
 };
 
 inline const Endpoint kVethRouter = {Address::from_ipv4(0xc000'0201), 4789};   // 192.0.2.1

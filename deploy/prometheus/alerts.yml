@@ -35,6 +35,13 @@ groups:
         annotations:
           summary: "{{ $labels.target }} is attacked with {{ $value | humanize }} packets per second"
           runbook: docs/monitoring.md#seawallunderattack
+      - alert: SeawallUplinkSaturated
+        expr: max by (job, uplink) (max_over_time(seawall_uplink_saturated[1m])) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The uplink {{ $labels.uplink }} is saturated, so players lose packets before the filters"
+          runbook: docs/monitoring.md#seawalluplinksaturated
       - alert: SeawallWebhookFailing
         expr: increase(seawall_webhook_failures_total[5m]) > 2
         labels: {severity: warning}

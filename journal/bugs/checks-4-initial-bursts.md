@@ -1,4 +1,4 @@
-# Full buckets exceed the bound of a budget (open)
+# Full buckets exceed the bound of a budget
 
 **Found by:** a check of release 0.1.0 in `tests/independent`, once a model had [restored](weaker-fault-tests.md) it.
 
@@ -6,11 +6,11 @@
 within 5 s added 1 s to the fragment budget.
 
 A model tester (returns) found a third trigger, which e7f5b50 introduced: when 7 of 8 filters regain BFD after 4.5 s, about 4,390 packets pass in
-3 s against a bound of 4,120. The routed filter had taken their shares while they kept full buckets. No test has this trigger.
+3 s against a bound of 4,120. The routed filter had taken their shares while they kept full buckets.
 
 **Cause:** Each service has its own burst (K20), and a restarted filter has full buckets (K12). Release 0.1.0 had one bucket, which started empty.
 
-**Fix:** None. One attempt slowed a service as soon as its competitors had 0.2 s of debt, and counted slow tokens in full for packets without
+**Fix:** [Closer ranks, an initial debt and a ceiling for the total](../budget-bursts.md). Before that, one attempt slowed a service as soon as its competitors had 0.2 s of debt, and counted slow tokens in full for packets without
 evidence. The excess fell from 45 packets to 4 at two filters, but did not end: a service's first 64 attempts look like those of a quiet one, which must
 pass. It was reverted. Empty buckets after a restart would bring back K12.
 
@@ -20,5 +20,4 @@ grew gradually and a contended token cost twice as much, which repaid the burst.
 That is worse than one more second of a flood within its budget.
 
 **Test:** `test_server_total_holds_when_a_flood_begins`, `RestartsOfAFilterAddNoBurst`, `FilterStartsWithoutABurst`,
-`FiltersThatComeIntoUseAddNoBurst` and `LowRateAddsAtMostFourFlowsPerFilter`, all expected to fail. The check
-`p6-initial-burst` takes only an excess of up to one second of a filter's share at those moments; any other fails the run.
+`FiltersThatComeIntoUseAddNoBurst`, `LowRateAddsAtMostFourFlowsPerFilter` and `ServerTotalHoldsWhileFiltersComeIntoUse`.

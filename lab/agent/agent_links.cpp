@@ -15,6 +15,9 @@ using namespace std::chrono_literals;
 constexpr Duration kReconnectInterval = 100ms;
 /// A heartbeat waits for up to one kRelayInterval at each end. The rest is the shortest stall of a CPU that counts.
 constexpr Duration kRoundTripMax = 2 * kRelayInterval + 40ms;
+/// Behind a longer queue, a packet can return after the checker has given it up. A silent link is closed sooner.
+constexpr Duration kBacklogMax = 2 * kRelayTimeout;
+static_assert(kBacklogMax < kLossTimeout);
 
 class AgentSender final : public DatagramSender {
  public:
@@ -90,6 +93,12 @@ void AgentLinks::serve_link(Link& link) {
   if (!link.connection && now >= link.heartbeat_time) connect_link(link);
   if (!link.connection) return;
   link.connection->receive_messages([&](RelayMessage kind, ByteReader& reader) { handle_message(link, kind, reader); });
+  if (now >= link.heartbeat_time && link.confirmed_time != Instant() && now > link.confirmed_time + kBacklogMax) {
+    checker_.update_history([&](History& history) {
+      history.stalls.add({link.confirmed_time, now});
+      history.socket_drops.add({link.confirmed_time, now});
+    });
+  }
   const std::scoped_lock lock(link.mutex);
   if (now >= link.heartbeat_time) {
     link.heartbeat_time = now + kHeartbeatInterval;
@@ -125,7 +134,9 @@ void AgentLinks::close_link(Link& link) {
   if (silence.begin == Instant()) return;
   checker_.update_history([&](History& history) {
     const auto has_fault = [&](NodeId node) { return history.has_node_fault(node, silence); };
-    if (std::ranges::none_of(link.nodes, has_fault)) history.stalls.add(silence);
+    if (std::ranges::any_of(link.nodes, has_fault)) return;
+    history.stalls.add(silence);
+    history.socket_drops.add(silence);  // The connection's queued packets are lost.
   });
 }
 

@@ -256,7 +256,7 @@ Loss evaluate_packet(const PacketRecord& record, const History& history, Finding
 void evaluate_join(const JoinRecord& join, const History& history, Findings& findings) {
   if (!join.is_established) {
     if (join.is_obstructed || history.is_establishment_disturbed(join.interval, join.limits) ||
-        history.socket_drops.overlaps(join.interval)) {
+        (history.socket_drops.overlaps(join.interval) && !history.is_near_stall(join.interval))) {
       return;
     }
     findings.add_timing_violation(Promise::kP4, history.is_near_stall(join.interval), [&] {

@@ -100,6 +100,7 @@ void add_traffic(const TrafficResults& traffic, Json& report) {
                                           traffic.delivered_packet_count + traffic.established_packets_dropped)},
       {"longest_gap_ms", to_json(traffic.all_classes.counts.in_session).at("longest_gap_ms")},
       {"establishment_pause_ms", traffic.establishment_pause_ms > 0 ? Json(traffic.establishment_pause_ms) : Json()},
+      {"establishment_pause_end_seconds", traffic.establishment_pause_end_seconds},
       {"propagation_ms", to_json(traffic.propagation_ms)},
       {"disturbed_propagation_ms", to_json(traffic.disturbed_propagation_ms)},
       {"lost_copy_propagation_ms", to_json(traffic.lost_copy_propagation_ms)},
@@ -258,17 +259,21 @@ void add_history(const Scenario& scenario, const RunRecord& record, Json& report
   report["timeline"] = std::move(timeline);
 }
 
-Json describe_slow_joins(const RunRecord& record) {
+Json describe_slow_joins(const Scenario& scenario, const RunRecord& record) {
   const auto get_name = [&](NodeId id) {
     const auto node = std::ranges::find(record.config.nodes, id, &NodeConfig::id);
     return node == record.config.nodes.end() ? "none" : node->name;
   };
+  const std::vector<SessionClass>& classes = scenario.traffic.population.classes;  // Without the lab's own class.
   Json joins = Json::array();
   for (const SlowJoin& join : record.traffic.slow_joins) {
     Json late_filters = Json::object();
     for (const auto& [filter, offset] : join.late_filters) late_filters[get_name(filter)] = to_milliseconds(offset);
     joins.push_back(
         {{"seconds", record.samples.empty() ? Json() : Json(to_seconds(join.handshake_end - record.samples[0].time))},
+         {"class", join.class_index < classes.size() ? Json(classes[join.class_index].name) : Json()},
+         {"server", join.server},
+         {"handshake_ms", to_milliseconds(join.handshake_time)},
          {"tracker", get_name(join.tracker)},
          {"first_probe_ms", to_milliseconds(join.first_probe)},
          {"first_filter_ms", join.first_filter ? Json(to_milliseconds(*join.first_filter)) : Json()},
@@ -334,7 +339,7 @@ Json build_report(const Scenario& scenario, const RunRecord& record) {
   add_classes(scenario, record.traffic, report);
   add_costs(record, report);
   add_history(scenario, record, report);
-  report["slow_joins"] = describe_slow_joins(record);
+  report["slow_joins"] = describe_slow_joins(scenario, record);
   report["nodes"] = describe_nodes(record);
   evaluate_run(scenario, record, report);
   return report;

@@ -69,6 +69,28 @@ files = [{}]
                             format_toml_string(list_path.string()));
 }
 
+/// Every packet without a session meets the rate limit, and every packet the kick. No simulated source exceeds the one
+/// or matches the other.
+constexpr std::string_view kDefenceRules = R"([[rule]]
+name = "proxies"
+action = "exempt"
+source = "192.0.2.0/24"
+
+[[rule]]
+name = "kick"
+action = "block"
+source = "192.0.2.1"
+source_port = 50000
+protocol = ["tcp", "udp"]
+
+[[rule]]
+name = "per-source"
+action = "rate_limit"
+packets_per_second = 100000
+per = "source"
+
+)";
+
 /// Returns the rule file that `seawall init` writes for the lab's prefixes, from the line after its version.
 std::string read_init_rules(const ClusterSettings& settings, const std::filesystem::path& work_directory) {
   const ClusterDirectory directory{work_directory / "rule-template"};
@@ -117,14 +139,32 @@ services = ["udp/{1}"]
                      to_string(kMixtureProbeAddress), marker, to_string(Address::from_ipv4(get_marker_source(marker))));
 }
 
+/// No simulated packet matches these rules, so each one that they see meets all five.
+std::string format_customer(uint32_t index) {
+  const auto format_source = [index](uint32_t number) {
+    return to_string(Address::from_ipv4(0x4000'0000U | (4 * index + number) * 0x9e37'79b9U >> 3));
+  };
+  return fmt::format(R"([[customer]]
+server = "server-{0}"
+tenant = "tenant-{0}"
+assigned = "2020-01-01T00:00:00Z"
+rules_version = 1
+rules = '''[{{"action": "block", "source": ["{1}", "{2}"]}}, {{"action": "deny", "source": ["{3}", "2001:db8:4000::/48"]}},
+{{"action": "deny", "protocol": "tcp", "destination_port": 1, "source_not": "{4}"}},
+{{"action": "deny", "source_port": [7, "17-19"]}}, {{"action": "deny", "length": "9000-65535"}}]'''
+)",
+                     index, format_source(0), format_source(1), format_source(2), format_source(3));
+}
+
 std::string format_servers(const Scenario& scenario) {
   const TrafficSettings& traffic = scenario.traffic;
   const auto has_ipv6 = [](const auto& source) { return source.ipv6_fraction > 0; };
   const bool uses_ipv6 =
       std::ranges::any_of(traffic.population.classes, has_ipv6) || std::ranges::any_of(traffic.attacks, has_ipv6);
   const std::string services =
-      fmt::format(R"(["tcp/{}", "udp/{}", "udp/{}:lab-echo"])", get_server_port(Handshake::kTcp),
-                  get_server_port(Handshake::kUdp), get_server_port(Handshake::kUdpEcho));
+      fmt::format(R"(["tcp/{}", "udp/{}", "udp/{}:lab-echo"{}])", get_server_port(Handshake::kTcp),
+                  get_server_port(Handshake::kUdp), get_server_port(Handshake::kUdpEcho),
+                  scenario.rules.has_all_defences ? R"(, "udp/27016:a2s")" : "");
   std::string text = format_echo_profile();
   if (scenario.rules.checks_first_packets)
     text += fmt::format("first_packets = [\"'{}'\", \"'{}'\"]\n\n", kHelloPrefix, kResponsePrefix);
@@ -135,7 +175,9 @@ std::string format_servers(const Scenario& scenario) {
       text += fmt::format("[[server]]\naddress = \"{}\"\nservices = {}\n",
                           to_string(get_server_address(index, is_ipv6)), services);
       if (tier) text += fmt::format("limits = \"tier-{}\"\n", *tier);
+      if (scenario.rules.has_customer_rules) text += fmt::format("name = \"server-{}\"\n", index);
     }
+    if (scenario.rules.has_customer_rules) text += format_customer(index);
   }
   return text;
 }
@@ -151,6 +193,7 @@ RuleGenerator::RuleGenerator(const Scenario& scenario, const std::filesystem::pa
     const std::filesystem::path list_path = absolute(directory / "denied.txt");
     replace_file(list_path, generate_prefix_list(scenario.rules.prefix_count, scenario.traffic.seed));
     common_text_ = format_settings(scenario.rules) + format_deny_rules(scenario.rules.prefix_count, list_path);
+    if (scenario.rules.has_all_defences) common_text_ += kDefenceRules;
   }
   if (scenario.traffic.checker.block_probes_per_second > 0) {
     common_text_ +=

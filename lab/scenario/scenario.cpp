@@ -84,6 +84,8 @@ void read_rules(const Section& section, uint32_t server_count, RuleSettings& set
     section.read("list_servers", settings.lists_servers);
     return;
   }
+  section.read("all_defences", settings.has_all_defences);
+  section.read("customer_rules", settings.has_customer_rules);
   section.read("prefixes", settings.prefix_count, 0, rules::kPrefixCountMax / 2);
   section.read("udp_timeout", settings.udp_timeout, rules::kTimeoutMin);
   section.read("tcp_timeout", settings.tcp_timeout, rules::kTimeoutMin);

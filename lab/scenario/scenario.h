@@ -50,6 +50,8 @@ struct RuleSettings {
   RuleTemplate rule_template = RuleTemplate::kGenerated;
   bool lists_servers = true;
   bool checks_first_packets = false;  ///< The echo profile states its first packet, as the shipped game profiles do.
+  bool has_all_defences = false;      ///< Adds the rules and the service that turn on each optional stage of a filter.
+  bool has_customer_rules = false;    ///< Gives each server a tenant and five customer rules.
   uint32_t prefix_count = 1000;
   Duration udp_timeout = std::chrono::seconds(120);
   Duration tcp_timeout = std::chrono::minutes(15);

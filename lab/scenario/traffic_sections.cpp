@@ -256,6 +256,7 @@ void read_traffic(const Section& root, const std::vector<NodeConfig>& nodes, Sce
   lab.read("threads", traffic.thread_count, 1, 64);
   lab.read("segments_per_batch", traffic.segments_per_batch, 1, 128);
   lab.read("batch_interval", traffic.batch_interval, 10us);
+  lab.read("players_last", traffic.sends_players_last);
   traffic.cores = lab.read_cores("cores");
   read_router(root.get_section("router"), nodes, traffic.router);
   read_population(root.get_section("population"), scenario.rules, traffic.population);

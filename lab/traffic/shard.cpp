@@ -62,8 +62,8 @@ void Shard::run_batch() {
   receiver_.receive_packets();
   accountant_.handle_deliveries();
   const bool is_sending = stage == Stage::kRamp || stage == Stage::kTimeline;
-  // The players' packets leave at a random position among the bursts, and so meet the same queues as the flood.
-  const double leading_fraction = to_fraction(context_.random.draw());
+  // At a random position among the bursts, the players' packets meet the same queues as the flood.
+  const double leading_fraction = context_.settings.sends_players_last ? 1 : to_fraction(context_.random.draw());
   if (is_sending) {
     joins_.send_packets();
     meter_.send_probes();

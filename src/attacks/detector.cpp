@@ -25,11 +25,13 @@ double count_sessions(const std::string& target, const Measurement& measurement)
 
 double compute_hostile_rate(const std::string& target, const Traffic& traffic, const Measurement& measurement) {
   if (traffic.sample_count < kSampleCountMin) return 0;
-  const double stopped_rate = traffic.stopped_packets + traffic.observed_packets;
+  // A flood that began within the window counts at its rate in the second half, which saves its diversion up to 0.5 s.
+  const double growth = std::clamp(2 * traffic.recent_packets / std::max(traffic.packets, 1.0), 1.0, 2.0);
+  const double stopped_rate = growth * (traffic.stopped_packets + traffic.observed_packets);
   if (!measurement.session_counts) return stopped_rate;
   const double session_rate = count_sessions(target, measurement) / measurement.seconds;
-  const double unexplained_flows = traffic.admitted_flows - kFlowsPerSessionMax * session_rate;
-  const double unexplained_packets = traffic.provisional_packets - kPacketsPerSessionMax * session_rate;
+  const double unexplained_flows = growth * traffic.admitted_flows - kFlowsPerSessionMax * session_rate;
+  const double unexplained_packets = growth * traffic.provisional_packets - kPacketsPerSessionMax * session_rate;
   return stopped_rate + std::max({unexplained_flows, kProvisionalWeight * unexplained_packets, 0.0});
 }
 
@@ -37,6 +39,25 @@ double compute_prefix_threshold(const std::string& name) {
   const Prefix prefix = parse_prefix(name);
   const int host_bit_count = prefix.address.is_ipv4() ? std::min(32 - prefix.length, 16) : 0;
   return AttackDetector::kPrefixThreshold + 0.25 * (1 << host_bit_count);
+}
+
+/// The attacks on a server's previous and next owner are separate events, so that neither sees the other's.
+bool has_new_owner(const Event& event, const Measurement& measurement) {
+  const auto service = measurement.report.services.find(event.target);
+  return service != measurement.report.services.end() &&
+         (service->second.server_name != event.server_name || service->second.tenant != event.tenant);
+}
+
+void extend_series(Event& event, const Traffic& rates, const Measurement& measurement) {
+  const auto to_amount = [&](double rate) -> uint64_t {
+    return std::llround(std::max(rate, 0.0) * measurement.seconds);
+  };
+  const uint64_t measured_ms = to_amount(1000);
+  event.series.add_point(
+      {std::max<WallTime>(measurement.time - measured_ms, event.start_time),
+       measured_ms,
+       {to_amount(rates.packets - rates.stopped_packets), to_amount(rates.bytes - rates.stopped_bytes),
+        to_amount(rates.stopped_packets), to_amount(rates.stopped_bytes)}});
 }
 
 void record_silence(Event& event, bool is_final) {
@@ -48,6 +69,7 @@ void record_silence(Event& event, bool is_final) {
 
 std::vector<Event> AttackDetector::add_measurement(const Measurement& measurement) {
   std::vector<Event> transitions;
+  attacked_targets_.clear();
   std::map<std::string, double> previous_quiet_seconds = std::exchange(quiet_seconds_, {});
   for (Event& event : log_.list_events(&Event::is_active) | std::views::reverse) {
     ++event.revision;
@@ -58,7 +80,8 @@ std::vector<Event> AttackDetector::add_measurement(const Measurement& measuremen
         std::clamp(wall_seconds - measurement.seconds, counted_seconds, counted_seconds + measurement.gap_seconds_max);
     const double quiet_seconds = quiet_seconds_[event.id] = earlier_seconds + measurement.seconds;
     // Two trackers that were cut off from each other may both have started an event. The older one continues.
-    const bool has_ended = earlier_seconds >= kQuietSeconds || active_events_.contains(event.target);
+    const bool has_ended =
+        earlier_seconds >= kQuietSeconds || active_events_.contains(event.target) || has_new_owner(event, measurement);
     record_silence(event, has_ended || quiet_seconds >= kQuietSeconds);
     active_events_.emplace(has_ended ? event.id : event.target, event);
   }
@@ -76,6 +99,7 @@ std::vector<Event> AttackDetector::add_measurement(const Measurement& measuremen
   for (const auto& [prefix, services] : attacked_services) examine_prefix(prefix, services, measurement);
 
   for (auto& [target, event] : std::exchange(active_events_, {})) {
+    if (event.is_active() && event.packets_per_second == 0) extend_series(event, {}, measurement);
     if (event.revision == 1 || !event.is_active()) transitions.push_back(event);
     log_.merge_event(std::move(event));
   }
@@ -89,8 +113,8 @@ void AttackDetector::examine_prefix(const std::string& prefix, const Services& s
   const double threshold = compute_prefix_threshold(prefix);
   Traffic remainder = whole;
   for (const auto* service : services) remainder.add_traffic(service->second.traffic, -1);
-  const bool is_spread =
-      services.size() > kServiceEventsPerPrefixMax || compute_hostile_rate(prefix, remainder, measurement) >= threshold;
+  const bool is_remainder_attacked = compute_hostile_rate(prefix, remainder, measurement) >= threshold;
+  const bool is_spread = services.size() > kServiceEventsPerPrefixMax || is_remainder_attacked;
 
   const auto may_start_event = [&](const Traffic& traffic) {
     const auto is_on_service = [](const Event& event) { return !event.is_on_prefix(); };
@@ -111,6 +135,12 @@ void AttackDetector::examine_prefix(const std::string& prefix, const Services& s
       (active_events_.contains(prefix) || count_active_events(&Event::is_on_prefix) < kActiveEventCountMax)) {
     record_attack(prefix, {.prefix = prefix, .traffic = whole}, measurement);
   }
+  const auto add_target = [&](const std::string& target) {
+    const auto event = active_events_.find(active_events_.contains(target) ? target : prefix);
+    attacked_targets_.push_back({parse_target_prefix(target), event == active_events_.end() ? "" : event->second.id});
+  };
+  if (is_remainder_attacked) add_target(prefix);
+  for (const auto* service : services) add_target(service->first);
 }
 
 void AttackDetector::record_attack(const std::string& target, const ServiceTraffic& current,
@@ -124,7 +154,8 @@ void AttackDetector::record_attack(const std::string& target, const ServiceTraff
              .prefix = current.prefix,
              .server_name = current.server_name,
              .start_time = start_time,
-             .strong_session_count = 0};
+             .strong_session_count = 0,
+             .tenant = current.tenant};
   }
   const Traffic& rates = current.traffic;
   quiet_seconds_[event.id] = 0;
@@ -137,6 +168,7 @@ void AttackDetector::record_attack(const std::string& target, const ServiceTraff
   event.peak_bits_per_second = std::max(event.peak_bits_per_second, event.bits_per_second);
   event.totals.add_traffic(rates, measurement.seconds);
   event.totals.trim_breakdowns(rates);
+  extend_series(event, rates, measurement);
   event.session_count += count_sessions(target, measurement);
   if (event.strong_session_count && measurement.strong_session_counts.contains(target)) {
     // A session that gains strong proof may have begun before the event.

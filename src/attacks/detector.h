@@ -19,6 +19,12 @@ struct Measurement {
   Breakdown strong_session_counts;
 };
 
+/// The address of an attacked service, or a prefix whose attack is too thinly spread to name its addresses.
+struct AttackedTarget {
+  Prefix prefix;
+  std::string attack_id;  ///< Empty if the limit on active events has prevented one.
+};
+
 /// Starts, updates and ends the events of an EventLog.
 ///
 /// A target is attacked while its hostile packets exceed a threshold. Hostile are those that are stopped, or would be
@@ -40,6 +46,8 @@ class AttackDetector {
 
   /// Returns the events that have started or ended.
   std::vector<Event> add_measurement(const Measurement& measurement);
+  /// Returns the targets that were above their threshold in the last measurement. An address may be repeated.
+  const std::vector<AttackedTarget>& get_attacked_targets() const { return attacked_targets_; }
 
  private:
   using Services = std::vector<const std::pair<const std::string, ServiceTraffic>*>;
@@ -50,6 +58,7 @@ class AttackDetector {
   size_t count_active_events(const std::function<bool(const Event&)>& is_counted) const;
 
   EventLog& log_;
+  std::vector<AttackedTarget> attacked_targets_;
   std::map<std::string, Event> active_events_;   ///< By target, during add_measurement.
   std::map<std::string, double> quiet_seconds_;  ///< By id. Summed from measurements, so no clock step ends an event.
 };

@@ -54,8 +54,9 @@ json describe_breakdown(Breakdown breakdown, double packet_count, double share_m
   return rows;
 }
 
-/// Smaller shares are the handshakes of players, and background noise.
-json describe_vectors(const Traffic& totals) { return describe_breakdown(totals.vectors, totals.packets, 0.02); }
+json describe_vectors(const Traffic& totals) {
+  return describe_breakdown(totals.vectors, totals.packets, kVectorShareMin);
+}
 
 }  // namespace
 
@@ -63,6 +64,8 @@ void to_json(json& encoded, const Event& event) {
   encoded["format_version"] = kEventFormatVersion;
   visit_fields(event, [&](const char* name, const auto& value) { encoded[name] = value; });
   if (event.strong_session_count) encoded["strong_session_count"] = *event.strong_session_count;
+  if (!event.tenant.empty()) encoded["tenant"] = event.tenant;
+  if (!event.series.points.empty()) encoded["series"] = event.series;
 }
 
 void from_json(const json& encoded, Event& event) {
@@ -79,6 +82,8 @@ void from_json(const json& encoded, Event& event) {
   });
   if (encoded.contains("strong_session_count"))
     event.strong_session_count = encoded["strong_session_count"].get<double>();
+  event.tenant = encoded.value("tenant", "");
+  event.series = encoded.value("series", EventSeries{});
   // The id becomes a file name.
   if (event.id.empty() || event.id.find_first_not_of("0123456789abcdef-") != std::string::npos) {
     throw Error("the attack event has an invalid id");
@@ -93,7 +98,9 @@ void from_json(const json& encoded, Event& event) {
   event.parse_target_prefix();
 }
 
-Prefix Event::parse_target_prefix() const { return parse_prefix(target.substr(0, target.find(' '))); }
+Prefix parse_target_prefix(std::string_view target) { return parse_prefix(target.substr(0, target.find(' '))); }
+
+Prefix Event::parse_target_prefix() const { return attacks::parse_target_prefix(target); }
 
 std::string make_event_id(WallTime start_time, std::string_view target) {
   return fmt::format("{}-{:08x}", format_time("%Y%m%d-%H%M%S", start_time),
@@ -108,6 +115,7 @@ json describe_event(const Event& event) {
                    {"target", event.target},
                    {"prefix", event.prefix},
                    {"server_name", event.server_name},
+                   {"tenant", event.tenant.empty() ? json() : json(event.tenant)},
                    {"is_active", event.is_active()},
                    {"start", format_time(kTimeFormat, event.start_time)},
                    {"end", event.is_active() ? json() : json(format_time(kTimeFormat, event.last_seen_time))},

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "attacks/series.h"
 #include "attacks/traffic.h"
 #include "base/address.h"
 
@@ -9,6 +10,9 @@ namespace seawall::attacks {
 
 /// Milliseconds since 1970.
 using WallTime = int64_t;
+
+/// An event omits vectors with a smaller share: those are the handshakes of players, and background noise.
+inline constexpr double kVectorShareMin = 0.02;
 
 enum class Stage : uint8_t { kNone, kStarted, kEnded };
 
@@ -32,6 +36,8 @@ struct Event {
   /// Those among them whose proof a blind attacker cannot forge. Events of builds before 0.2.0 lack it.
   std::optional<double> strong_session_count;
   Traffic totals;
+  std::string tenant;  ///< Of the server during the attack. Only that tenant's tokens see the event.
+  EventSeries series;  ///< Empty in events of builds before 0.2.0.
 
   bool is_active() const { return stage == Stage::kStarted; }
   bool is_on_prefix() const { return target == prefix; }
@@ -43,6 +49,8 @@ struct Event {
 void to_json(nlohmann::json& encoded, const Event& event);
 void from_json(const nlohmann::json& encoded, Event& event);
 
+/// Returns the address or the prefix in the name of a target.
+Prefix parse_target_prefix(std::string_view target);
 std::string make_event_id(WallTime start_time, std::string_view target);
 
 /// Returns the form that the admin API, `seawall attacks --json` and the webhook show.

@@ -21,4 +21,16 @@ std::map<std::string, double> JoinCounter::take_counts(const rules::RuleSet& rul
   return counts;
 }
 
+bool JoinCounter::read_sessions(uint64_t& next_index, std::vector<SessionKey>* keys) const {
+  std::vector<Join> joins;
+  const uint64_t first_index =
+      std::exchange(next_index, ring_.read_values(keys == nullptr ? UINT64_MAX : next_index, joins));
+  if (keys == nullptr) return true;
+  for (const Join& join : joins) {
+    keys->push_back({join.source, join.destination, join.source_port, join.destination_port,
+                     static_cast<Transport>(join.protocol)});
+  }
+  return joins.size() == next_index - first_index;
+}
+
 }  // namespace seawall::attacks

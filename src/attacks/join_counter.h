@@ -17,17 +17,24 @@ class JoinCounter {
  public:
   /// Called by the table's writer.
   void record_session(const SessionKey& key) {
-    ring_.append_value({key.server, key.server_port, static_cast<uint32_t>(key.transport)});
+    ring_.append_value(
+        {key.server, key.remote, key.server_port, key.remote_port, static_cast<uint32_t>(key.transport)});
   }
 
   /// Returns the sessions since the last call, by service and by prefix. Beyond the ring's capacity they are
   /// extrapolated from the newest. One thread may call it.
   std::map<std::string, double> take_counts(const rules::RuleSet& rules);
 
+  /// Appends the sessions from `next_index` on to `keys`, unless that is null, and advances the index. Returns false if
+  /// `keys` lacks some that were overwritten. Any thread may call it.
+  bool read_sessions(uint64_t& next_index, std::vector<SessionKey>* keys) const;
+
  private:
   struct Join {
     Address destination;
-    uint32_t destination_port;
+    Address source;
+    uint16_t destination_port;
+    uint16_t source_port;
     uint32_t protocol;
 
     static bool has_ports() { return true; }

@@ -12,20 +12,27 @@ class PrefixNamer {
   explicit PrefixNamer(const rules::RuleSet& rules) : rules_(rules) {}
 
   /// Returns an empty string if `address` is not protected. The result lives as long as this object.
-  const std::string& find_name(const Address& address) {
-    const auto [entry, is_new] = names_.try_emplace(rules_.find_prefix(address));
-    if (!is_new) return entry->second;
-    // Sorted by address, then length: of the prefixes that contain an address, the longest is the last.
-    const auto& prefixes = rules_.get_spec().protected_prefixes;
-    auto end = std::ranges::upper_bound(prefixes, Prefix{address, UINT8_MAX}, {}, &rules::ProtectedPrefix::prefix);
-    while (end != prefixes.begin() && !(end - 1)->prefix.contains(address)) --end;
-    if (end != prefixes.begin()) entry->second = to_string((end - 1)->prefix);
-    return entry->second;
-  }
+  const std::string& find_name(const Address& address) { return find_result(address).name; }
+  /// Returns null if `address` is not protected.
+  const rules::ProtectedPrefix* find_entry(const Address& address) { return find_result(address).entry; }
 
  private:
+  struct Result {
+    const rules::ProtectedPrefix* entry = nullptr;
+    std::string name;
+  };
+
+  const Result& find_result(const Address& address) {
+    const auto [position, is_new] = results_.try_emplace(rules_.find_prefix(address));
+    Result& result = position->second;
+    if (!is_new) return result;
+    result.entry = rules::find_protected_prefix(rules_.get_spec(), rules::make_host_prefix(address));
+    if (result.entry != nullptr) result.name = to_string(result.entry->prefix);
+    return result;
+  }
+
   const rules::RuleSet& rules_;
-  absl::node_hash_map<const rules::CompiledPrefix*, std::string> names_;
+  absl::node_hash_map<const rules::CompiledPrefix*, Result> results_;
 };
 
 }  // namespace seawall::attacks

@@ -68,6 +68,7 @@ struct SampleGroup {
   absl::InlinedVector<std::pair<const PacketSample*, double>, 2> samples;
   /// Stopped packets count more, so that a small attack ranks above the joins of a busy service.
   double priority = 0;
+  double recent_rate = 0;
 
   void add_sample(const PacketSample& sample, double rate) {
     samples.emplace_back(&sample, rate);
@@ -104,7 +105,7 @@ class TrafficSummarizer {
   }
 
   Traffic summarize_group(const SampleGroup& group) const {
-    Traffic traffic{.sample_count = static_cast<double>(group.samples.size())};
+    Traffic traffic{.sample_count = static_cast<double>(group.samples.size()), .recent_packets = group.recent_rate};
     for (const auto& [sample, rate] : group.samples) {
       const Reason reason = sample->reason;
       const bool has_priority = reason == Reason::kAdmittedKnownAddress || reason == Reason::kAdmittedRetry ||
@@ -117,6 +118,7 @@ class TrafficSummarizer {
       if (is_refused_flow(*sample)) traffic.refused_flows += rate;
       if (get_disposition(reason) == filter::Disposition::kForward) continue;
       (sample->is_observed ? traffic.observed_packets : traffic.stopped_packets) += rate;
+      if (!sample->is_observed) traffic.stopped_bytes += rate * sample->ip_length;
     }
     const auto format_address = [](const Address& address) { return to_string(address); };
     traffic.vectors = break_down(group, 1, classify_vector, std::identity());
@@ -167,17 +169,20 @@ TrafficReport build_traffic_report(std::span<const SampleWindow> windows, const 
     for (const PacketSample& sample : window.samples) {
       const std::string& prefix = prefix_namer.find_name(sample.destination);
       if (prefix.empty()) continue;
-      prefixes[prefix].add_sample(sample, sample.packet_count / seconds);
-      services[find_service_key(rules, sample)].add_sample(sample, sample.packet_count / seconds);
+      const double rate = sample.packet_count / seconds;
+      for (SampleGroup* group : {&prefixes[prefix], &services[find_service_key(rules, sample)]}) {
+        group->add_sample(sample, rate);
+        if (sample.time > window.recent_start) group->recent_rate += rate;
+      }
     }
   }
   const TrafficSummarizer summarizer(rules);
   TrafficReport report;
   for (const auto* entry : select_largest(services, TrafficReport::kTargetCountMax, &SampleGroup::priority)) {
     const auto& [key, group] = *entry;
-    report.services[format_service_key(key)] = {prefix_namer.find_name(key.address),
-                                                find_server_name(rules.get_spec(), key),
-                                                summarizer.summarize_group(group)};
+    const ServerOwner owner = find_server_owner(rules.get_spec(), key);
+    report.services[format_service_key(key)] = {prefix_namer.find_name(key.address), owner.server_name,
+                                                summarizer.summarize_group(group), owner.tenant};
   }
   for (const auto* entry : select_largest(prefixes, TrafficReport::kTargetCountMax, &SampleGroup::priority)) {
     report.prefixes[entry->first] = summarizer.summarize_group(entry->second);

@@ -19,15 +19,16 @@ std::string format_service_key(const ServiceKey& key) {
                      rules::format_service({get_transport(*key.service), key.service->ports}));
 }
 
-std::string find_server_name(const rules::Spec& spec, const ServiceKey& key) {
+const rules::Server* find_listed_server(const rules::Spec& spec, const ServiceKey& key) {
   const std::span<const rules::Server> servers = rules::find_servers(spec, key.address);
-  if (key.service == nullptr) return servers.size() == 1 ? servers.front().name : "";
-  for (const rules::Server& server : servers) {
-    for (const rules::Service& service : server.policy->services) {
-      if (service.transport == get_transport(*key.service) && service.ports == key.service->ports) return server.name;
-    }
-  }
-  return "";
+  if (servers.size() == 1) return servers.data();
+  return servers.empty() || key.service == nullptr ? nullptr : &servers[key.service->entry_index];
+}
+
+ServerOwner find_server_owner(const rules::Spec& spec, const ServiceKey& key) {
+  const rules::Server* server = find_listed_server(spec, key);
+  return server == nullptr ? ServerOwner{}
+                           : ServerOwner{server->name, std::string(rules::get_tenant(spec, server->name))};
 }
 
 }  // namespace seawall::attacks

@@ -32,7 +32,14 @@ ServiceKey find_service_key(const rules::RuleSet& rules, const Headers& packet) 
 /// Returns a name that is the same on every node, such as "198.51.100.10 udp/27015" or "198.51.100.10 other".
 std::string format_service_key(const ServiceKey& key);
 
-/// Returns the name of the only listed server that `key` can belong to, or an empty string.
-std::string find_server_name(const rules::Spec& spec, const ServiceKey& key);
+/// Returns the only listed server that `key` can belong to, or null. `spec` is that of the key's rule set.
+const rules::Server* find_listed_server(const rules::Spec& spec, const ServiceKey& key);
+
+struct ServerOwner {
+  std::string server_name;
+  std::string tenant;
+};
+/// Returns the name and the tenant of that server, or empty strings.
+ServerOwner find_server_owner(const rules::Spec& spec, const ServiceKey& key);
 
 }  // namespace seawall::attacks

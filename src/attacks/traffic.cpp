@@ -7,12 +7,14 @@ constexpr auto kAmounts = std::to_array<std::pair<const char*, double Traffic::*
     {"packets", &Traffic::packets},
     {"bytes", &Traffic::bytes},
     {"stopped_packets", &Traffic::stopped_packets},
+    {"stopped_bytes", &Traffic::stopped_bytes},
     {"observed_packets", &Traffic::observed_packets},
     {"provisional_packets", &Traffic::provisional_packets},
     {"admitted_flows", &Traffic::admitted_flows},
     {"priority_flows", &Traffic::priority_flows},
     {"refused_flows", &Traffic::refused_flows},
     {"sample_count", &Traffic::sample_count},
+    {"recent_packets", &Traffic::recent_packets},
 });
 
 constexpr auto kBreakdowns = std::to_array<std::pair<const char*, Breakdown Traffic::*>>({
@@ -43,7 +45,7 @@ void Traffic::trim_breakdowns(const Traffic& latest) {
 
 void TrafficReport::add_report(const TrafficReport& other) {
   for (const auto& [name, service] : other.services) {
-    services.try_emplace(name, ServiceTraffic{service.prefix, service.server_name})
+    services.try_emplace(name, ServiceTraffic{service.prefix, service.server_name, {}, service.tenant})
         .first->second.traffic.add_traffic(service.traffic);
   }
   for (const auto& [name, traffic] : other.prefixes) prefixes[name].add_traffic(traffic);

@@ -31,14 +31,16 @@ struct Traffic {
   static constexpr size_t kRowCountMax = 10;
 
   double packets = 0;
-  double bytes = 0;                ///< Of the IP packets.
-  double stopped_packets = 0;      ///< Dropped or challenged.
+  double bytes = 0;            ///< Of the IP packets.
+  double stopped_packets = 0;  ///< Dropped or challenged.
+  double stopped_bytes = 0;
   double observed_packets = 0;     ///< Forwarded only because of observe mode.
   double provisional_packets = 0;  ///< Forwarded for admitted flows, after their first.
   double admitted_flows = 0;
   double priority_flows = 0;  ///< The admitted flows that retried, answered a challenge or came from a known address.
   double refused_flows = 0;   ///< First packets that were stopped for a budget.
   double sample_count = 0;
+  double recent_packets = 0;  ///< The part of `packets` from the second half of the window. Only trackers report it.
   Breakdown vectors;
   Breakdown sources;
   Breakdown destinations;
@@ -55,6 +57,7 @@ struct ServiceTraffic {
   std::string prefix;  ///< The protected prefix that contains the service.
   std::string server_name;
   Traffic traffic;
+  std::string tenant;  ///< Of that server.
 };
 
 /// The last second at one filter, or at several together.
@@ -71,7 +74,7 @@ struct TrafficReport {
 void to_json(nlohmann::json& encoded, const Traffic& traffic);
 void from_json(const nlohmann::json& encoded, Traffic& traffic);
 // NOLINTBEGIN: the library's macros
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServiceTraffic, prefix, server_name, traffic)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServiceTraffic, prefix, server_name, traffic, tenant)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TrafficReport, services, prefixes)
 // NOLINTEND
 

@@ -13,11 +13,16 @@ using Content = PacketSample::Content;
 
 constexpr uint64_t kMeanGapMax = 1 << 20;
 
-/// Such packets belong to confirmed flows, or pass however many there are, so they tell nothing about an attack.
+/// Such packets belong to confirmed flows, or have one verdict whatever they are, so they tell nothing about an attack.
 bool is_trusted(Reason reason) {
   using enum Reason;
   return reason == kEstablished || reason == kActiveFlow || reason == kExpectedReply || reason == kAllowRule ||
-         reason == kBypassMode || reason == kLocalBypass;
+         reason == kBypassMode || reason == kLocalBypass || reason == kNoRuleSet;
+}
+
+size_t find_stratum_index(Reason reason) {
+  if (is_trusted(reason)) return 2;
+  return get_disposition(reason) == filter::Disposition::kForward ? 0 : 1;
 }
 
 Content classify_content(const Packet& packet, const rules::RuleSet* rules) {
@@ -68,8 +73,7 @@ void TrafficSampler::sample_batch(std::span<const ByteView> datagrams, std::span
     const uint32_t packet_count = inspection_.get_gap();
     inspection_.count_sample(packet_count);
     const filter::Verdict verdict = verdicts[index];
-    if (is_trusted(verdict.reason)) continue;
-    Stratum& stratum = strata_[get_disposition(verdict.reason) == filter::Disposition::kForward ? 0 : 1];
+    Stratum& stratum = strata_[find_stratum_index(verdict.reason)];
     stratum.pending_count += packet_count;
     if (stratum.pending_count < stratum.spacing.get_gap()) continue;
     stratum.spacing.count_sample(stratum.pending_count);
@@ -88,7 +92,7 @@ void TrafficSampler::store_sample(ByteView datagram, filter::Verdict verdict, ui
                       .time = now,
                       .packet_count = packet_count,
                       .ip_length = static_cast<uint16_t>(packet.ip_length),
-                      .content = result == ParseResult::kOk ? classify_content(packet, rules) : Content::kMalformed,
+                      .content = result == ParseResult::kOk ? Content::kOther : Content::kMalformed,
                       .reason = verdict.reason,
                       .is_observed = verdict.is_observed};
   if (result == ParseResult::kOk) {
@@ -98,7 +102,12 @@ void TrafficSampler::store_sample(ByteView datagram, filter::Verdict verdict, ui
     sample.tcp_flags = packet.tcp_flags;
     sample.fragment = packet.fragment;
   }
-  if (verdict.rule_index != filter::Verdict::kNoRule) {
+  if (is_trusted(verdict.reason)) {
+    trusted_ring_.append_value(sample);
+    return;
+  }
+  if (result == ParseResult::kOk) sample.content = classify_content(packet, rules);
+  if (verdict.rule_index != filter::Verdict::kNoRule && verdict.reason != filter::Reason::kCustomerRule) {
     sample.rule_name_hash = hash_rule_name(rules->get_rules()[verdict.rule_index].name);
   }
   ring_.append_value(sample);

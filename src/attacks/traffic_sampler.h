@@ -13,7 +13,7 @@
 //   TrafficSampler   ->   build_traffic_report  ->   AttackDetector          ->   EventLog
 namespace seawall::attacks {
 
-/// A packet that was stopped, or that passed on a budget, and the packets that it stands for.
+/// A packet, and the packets that it stands for.
 struct PacketSample {
   enum class Content : uint8_t {
     kOther,
@@ -47,6 +47,7 @@ uint64_t hash_rule_name(std::string_view name);
 struct SampleWindow {
   std::vector<PacketSample> samples;
   Duration duration{};
+  Instant recent_start = Instant::max();  ///< Later samples count for Traffic::recent_packets.
 };
 
 /// Chooses random gaps between samples, so that an interval has about `quota` samples whatever the packet rate.
@@ -74,8 +75,8 @@ class SampleSpacing {
   uint64_t random_state_ = 1;
 };
 
-/// One worker's sample of the packets that have no session, at a cost per second that does not grow with the traffic.
-/// Stopped and admitted packets have separate quotas, so that neither players nor a flood hide the rest.
+/// One worker's sample of packets, at a cost per second that does not grow with the traffic. Stopped, admitted and
+/// trusted packets, such as those of sessions, have separate quotas, so that neither players nor a flood hide the rest.
 class TrafficSampler {
  public:
   static constexpr std::chrono::seconds kWindow{1};
@@ -84,13 +85,24 @@ class TrafficSampler {
   void sample_batch(std::span<const ByteView> datagrams, std::span<const filter::Verdict> verdicts,
                     const rules::RuleSet* rules, Instant now);
 
-  /// Returns the samples of the kWindow before `now`, or of less if bursts have overwritten some. Any thread may call
-  /// it.
+  /// Returns the stopped and admitted samples of the kWindow before `now`, or of less if bursts have overwritten some.
+  /// Any thread may call it.
   SampleWindow read_window(Instant now) const;
+
+  /// How far a reader has got.
+  struct Cursor {
+    uint64_t index = 0;
+    uint64_t trusted_index = 0;
+  };
+  /// Appends all samples after `cursor`, trusted ones included, and advances it. A sample is overwritten after about a
+  /// second. Any thread may call it.
+  void read_samples(Cursor& cursor, std::vector<PacketSample>& samples) const {
+    cursor = {ring_.read_values(cursor.index, samples), trusted_ring_.read_values(cursor.trusted_index, samples)};
+  }
 
  private:
   struct Stratum {
-    SampleSpacing spacing{500};
+    SampleSpacing spacing;
     uint32_t pending_count = 0;  ///< Packets since its last sample.
   };
 
@@ -99,9 +111,11 @@ class TrafficSampler {
 
   SampleSpacing inspection_{20'000};  ///< Selects the verdicts that are looked at.
   size_t skip_count_ = 0;             ///< Packets before the next such verdict.
-  std::array<Stratum, 2> strata_;     ///< Admitted, stopped.
+  /// Admitted, stopped, trusted. The trusted packets are spread over all servers, so they need the most samples.
+  std::array<Stratum, 3> strata_{{{SampleSpacing(500)}, {SampleSpacing(500)}, {SampleSpacing(2000)}}};
   Instant interval_start_;
   OverwriteRing<PacketSample, 32'768> ring_;
+  OverwriteRing<PacketSample, 32'768> trusted_ring_;
 };
 
 }  // namespace seawall::attacks

@@ -24,9 +24,12 @@ void add_commands(CLI::App& app) {
   add_drain_command(app);
   add_bypass_command(app);
   add_mirror_command(app);
+  add_router_config_command(app);
   add_explain_command(app);
   add_attacks_command(app);
+  add_upstream_commands(app);
   add_webhook_command(app);
+  add_console_command(app);
   add_top_command(app);
   add_trace_command(app);
   add_capture_command(app);
@@ -34,7 +37,9 @@ void add_commands(CLI::App& app) {
   add_upgrade_command(app);
   add_cluster_commands(app);
   add_secrets_command(app);
+  add_tokens_command(app);
   add_rules_command(app);
+  add_sync_command(app);
 }
 
 /// An empty value, as from an unset shell variable, would count as an omitted option and select another target.

@@ -74,6 +74,7 @@ void validate_address_families(const ClusterConfig& config, const NodeConfig& no
     if (node.role == Role::kFilter && router.next_hop) {
       require_family(node.packet_address, "packet_address", *router.next_hop, "next_hop");
     }
+    if (node.is_routed()) require_family(node.packet_address, "packet_address", {router.address}, "the router");
     require_family(node.bfd_ready_address, "bfd_ready_address", router.bfd_address, "bfd_address");
     require_family(node.bfd_usable_address, "bfd_usable_address", router.bfd_address, "bfd_address");
   }

@@ -10,7 +10,9 @@
 #include <vector>
 
 #include "base/address.h"
+#include "config/router_settings.h"
 #include "config/text_input.h"
+#include "config/upstream_config.h"
 
 namespace seawall {
 
@@ -41,6 +43,12 @@ struct NodeConfig {
   std::string xdp_interface;     ///< If set, packets arrive by AF_XDP on this interface.
   std::string mirror_interface;  ///< Trackers only: if set, every frame on this interface is a mirror copy.
   std::string site;              ///< Empty in a cluster without sites.
+  /// Filters with routed delivery only: the router's next hop for IPv6 packets.
+  std::optional<Address> ipv6_address;
+  std::string input_interface;   ///< Filters only: if set, plain IP packets arrive on it, and leave without a tunnel.
+  std::string output_interface;  ///< Where those leave. If empty, on input_interface.
+
+  bool is_routed() const { return !input_interface.empty(); }
 
   bool operator==(const NodeConfig&) const = default;
 };
@@ -55,6 +63,8 @@ struct RouterConfig {
   std::optional<Endpoint> next_hop;
   /// The router watches and sends to the nodes of this site only. Empty in a cluster without sites.
   std::string site;
+  RouterBgp bgp;
+  RouterInterfaces interfaces;
 
   bool sends_to(Role role) const { return node_role.value_or(role) == role; }
   bool sends_to(const NodeConfig& node) const { return site == node.site && sends_to(node.role); }
@@ -83,6 +93,7 @@ struct ClusterConfig {
   std::vector<RouterConfig> routers;
   std::vector<Address> mirror_sources;  ///< Switches that send a mirror and are not in `routers`.
   std::vector<NodeConfig> nodes;
+  UpstreamConfig upstream;
 
   /// Throws an Error that lists the known names.
   const NodeConfig& get_node(std::string_view name) const;

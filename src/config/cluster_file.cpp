@@ -17,6 +17,7 @@ using std::chrono::milliseconds;
 
 constexpr int64_t kClusterFileVersion = 1;
 constexpr int64_t kCoreIndexMax = 1023;
+constexpr uint64_t kLinkLocalBits = 0xfe80 >> 6;
 
 constexpr std::array kEndpointKeys{std::pair{"packet_address", &NodeConfig::packet_address},
                                    std::pair{"peer_address", &NodeConfig::peer_address},
@@ -61,7 +62,34 @@ NodeConfig read_node(const TomlTable& table) {
     node.mirror_interface = trim_spaces(value->as_string());
     if (node.role != Role::kTracker) value->fail("only a tracker receives a mirror");
   }
+  if (const auto value = table.find("input_interface")) {
+    node.input_interface = trim_spaces(value->as_string());
+    if (node.role != Role::kFilter) value->fail("only a filter receives routed packets; see mirror_interface");
+    if (!node.xdp_interface.empty()) value->fail("routed delivery always uses AF_XDP; remove xdp_interface");
+    if (!node.packet_address.address.is_ipv4()) value->fail("routed delivery needs an IPv4 packet_address");
+  }
+  if (const auto value = table.find("output_interface")) {
+    node.output_interface = trim_spaces(value->as_string());
+    if (!node.is_routed()) value->fail("it applies to routed delivery, so set input_interface too");
+  }
+  if (const auto value = table.find("ipv6_address")) {
+    node.ipv6_address = value->parse_with(parse_address);
+    if (node.role != Role::kFilter) value->fail("only a filter receives routed packets");
+    if (node.ipv6_address->is_ipv4() || node.ipv6_address->high >> 54 == kLinkLocalBits) {
+      value->fail("expected a global or unique local IPv6 address");
+    }
+  }
   return node;
+}
+
+RouterConfig read_router(const TomlTable& table) {
+  RouterConfig router{table.require("address").parse_with(parse_address), read_endpoint(table, "bfd_address")};
+  if (table.contains("node_role")) router.node_role = table.get_enum("node_role", kRoleNames);
+  if (table.contains("next_hop")) router.next_hop = read_endpoint(table, "next_hop");
+  if (const auto value = table.find("site")) router.site = value->parse_with(parse_site_name);
+  router.bgp = read_router_bgp(table, router.bfd_address.address);
+  router.interfaces = read_router_interfaces(table);
+  return router;
 }
 
 ClusterConfig read_cluster(const TomlTable& root) {
@@ -86,13 +114,11 @@ ClusterConfig read_cluster(const TomlTable& root) {
   for (const TomlValue& value : root.get_list("mirror_sources")) {
     config.mirror_sources.push_back(value.parse_with(parse_address));
   }
-  for (const TomlTable& table : root.get_tables("router")) {
-    config.routers.push_back({table.require("address").parse_with(parse_address), read_endpoint(table, "bfd_address")});
-    if (table.contains("node_role")) config.routers.back().node_role = table.get_enum("node_role", kRoleNames);
-    if (table.contains("next_hop")) config.routers.back().next_hop = read_endpoint(table, "next_hop");
-    if (const auto value = table.find("site")) config.routers.back().site = value->parse_with(parse_site_name);
-  }
+  for (const TomlTable& table : root.get_tables("router")) config.routers.push_back(read_router(table));
   for (const TomlTable& table : root.get_tables("node")) config.nodes.push_back(read_node(table));
+  std::vector<std::string> site_names(config.nodes.size());
+  std::ranges::transform(config.nodes, site_names.begin(), &NodeConfig::site);
+  config.upstream = read_upstream_config(root, site_names);
   return config;
 }
 
@@ -130,10 +156,13 @@ std::string format_node_config(const NodeConfig& node) {
     fmt::format_to(output, "summary_address = \"{}\"\n", to_string(node.summary_address));
   fmt::format_to(output, "workers = {}\n", node.worker_count);
   if (!node.cores.empty()) fmt::format_to(output, "cores = [{}]\n", fmt::join(node.cores, ", "));
-  if (!node.xdp_interface.empty())
-    fmt::format_to(output, "xdp_interface = {}\n", format_toml_string(node.xdp_interface));
-  if (!node.mirror_interface.empty())
-    fmt::format_to(output, "mirror_interface = {}\n", format_toml_string(node.mirror_interface));
+  for (const auto& [key, name] : {std::pair{"xdp_interface", &node.xdp_interface},
+                                  {"mirror_interface", &node.mirror_interface},
+                                  {"input_interface", &node.input_interface},
+                                  {"output_interface", &node.output_interface}}) {
+    if (!name->empty()) fmt::format_to(output, "{} = {}\n", key, format_toml_string(*name));
+  }
+  if (node.ipv6_address) fmt::format_to(output, "ipv6_address = \"{}\"\n", to_string(*node.ipv6_address));
   return text;
 }
 
@@ -168,6 +197,7 @@ std::string format_cluster_config(const ClusterConfig& config) {
     if (!router.site.empty()) text += fmt::format("site = \"{}\"\n", router.site);
     if (router.node_role) text += fmt::format("node_role = \"{}\"\n", to_string(*router.node_role));
     if (router.next_hop) text += fmt::format("next_hop = \"{}\"\n", to_string(*router.next_hop));
+    text += format_router_bgp(router.bgp, router.bfd_address.address) + format_router_interfaces(router.interfaces);
   }
   for (const NodeConfig& node : config.nodes) text += "\n" + format_node_config(node);
   return text;

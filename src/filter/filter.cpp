@@ -14,7 +14,7 @@ std::span<const Verdict> Filter::classify_batch(std::span<const ByteView> datagr
   begin_batch(context);
   batch_.read_datagrams(datagrams, state_.table.get_key_hash(),
                         context.rules == nullptr ? kEmptyScreen : context.rules->get_header_screen());
-  batch_.look_up_sessions(state_.table,
+  batch_.look_up_sessions(session_cache_,
                           context.observer_mode);  // In bypass too: the packets keep their sessions alive.
   const std::span<Verdict> verdicts(batch_.verdicts.data(), datagrams.size());
   if (context.local_bypass) {
@@ -25,11 +25,13 @@ std::span<const Verdict> Filter::classify_batch(std::span<const ByteView> datagr
     const rules::RuleSet& rules = *context.rules;
     if (shedder_ && context.overload_level != OverloadLevel::kNone) shedder_->shed_misses(context);
     block_sessions(rules);
+    if (rules.get_customer_rules() != nullptr) customer_screen_.screen_hits(context);
     cap_sessions(rules);
     AdmissibleMisses admissible;
     IndexList unscreened;
-    screen_misses(batch_, rules, rule_counters_, admissible, unscreened);
+    screen_misses(batch_, rules, rule_counters_, state_.source_gate, context.now, admissible, unscreened);
     if (!unscreened.empty()) match_rules(unscreened, context, admissible);
+    if (rules.get_customer_rules() != nullptr) customer_screen_.screen_allowed_packets(unscreened);
     admit_misses(admissible, rules);
   }
   if (batch_.has_fragments) return hold_fragments(context);
@@ -107,6 +109,7 @@ void Filter::admit_misses(const AdmissibleMisses& admissible, const rules::RuleS
 }
 
 [[gnu::flatten, gnu::noinline]] void Filter::admit_packets(const rules::RuleSet& rules) {
+  if (rules.get_customer_rules() != nullptr) customer_screen_.screen_misses();
   const IndexList& misses = batch_.misses;
   const PrefixFinder prefix_finder(rules, batch_, misses);
   for (size_t position = 0; position < misses.size(); ++position) {

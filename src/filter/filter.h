@@ -8,6 +8,7 @@
 
 #include "filter/admission/flow_admission.h"
 #include "filter/counters.h"
+#include "filter/customer_screen.h"
 #include "filter/limits/session_cap.h"
 #include "filter/overload/load_shedder.h"
 #include "filter/packet_batch.h"
@@ -31,13 +32,17 @@ class Filter {
       : state_(state), admission_(state, limiter_), session_cap_(state), cap_countdown_(state.flow_hash(0)) {}
 
   /// Allocates the counters for shedding. Until then BatchContext::overload_level has no effect.
-  void enable_shedding() { shedder_ = std::make_unique<LoadShedder>(state_, batch_); }
+  void enable_shedding() { shedder_ = std::make_unique<LoadShedder>(state_, batch_, rule_counters_); }
 
   /// Classifies and counts up to kBatchSizeMax VXLAN datagrams. Returns the verdicts of get_datagrams(), which are
   /// valid until the next batch.
   std::span<const Verdict> classify_batch(std::span<const ByteView> datagrams, const BatchContext& context);
   /// The same for a batch of fragments from FragmentBuffer::sweep_datagrams.
   std::span<const Verdict> classify_fragment_groups(std::span<FragmentGroup> groups, const BatchContext& context);
+  /// Call it for a batch without datagrams, so that an idle worker follows the filter count like the busy ones.
+  void handle_empty_batch(const BatchContext& context) {
+    limiter_.begin_batch(context.now, context.filters_in_use, context.share_start);
+  }
 
   /// Returns the last batch: without the fragments that entered the FragmentBuffer, and with those that left it.
   std::span<const ByteView> get_datagrams() const { return result_datagrams_; }
@@ -156,7 +161,9 @@ class Filter {
   SampleCountdown cap_countdown_;
 
   std::unique_ptr<LoadShedder> shedder_;
+  SessionCache session_cache_{state_.table};
   PacketBatch batch_;
+  CustomerScreen customer_screen_{state_, batch_};
 
   PerPacket<PacketState> packets_{};
   PerPacket<const Packet*> undecided_{};

@@ -1,5 +1,8 @@
 #include "filter/packet_batch.h"
 
+#include <smmintrin.h>
+
+#include <bit>
 #include <cstring>
 
 #include "base/error.h"
@@ -12,6 +15,32 @@ namespace {
 using rules::HeaderScreen;
 
 constexpr PerPacket<Verdict> kEstablishedVerdicts{};
+
+constexpr size_t kGroupSize = 8;
+
+/// For each byte, the positions of its set bits.
+constexpr auto kBitPositions = [] {
+  std::array<std::array<uint8_t, kGroupSize>, 256> positions{};
+  for (unsigned bits = 0; bits < positions.size(); ++bits) {
+    auto* position = positions[bits].begin();
+    for (unsigned rest = bits; rest != 0; rest &= rest - 1) *position++ = std::countr_zero(rest);
+  }
+  return positions;
+}();
+
+/// Returns a bit for each of kGroupSize `results` that has no session.
+unsigned find_misses(const SessionHit* results) {
+  static_assert(sizeof(SessionHit) == 2 && offsetof(SessionHit, proof) == 0);
+  const __m128i proofs = _mm_slli_epi16(_mm_loadu_si128(reinterpret_cast<const __m128i*>(results)), 8);
+  return _mm_movemask_epi8(_mm_packs_epi16(_mm_cmpeq_epi16(proofs, _mm_setzero_si128()), _mm_setzero_si128()));
+}
+
+/// Writes `first_index` plus the position of each of `bits`, followed by any values up to kGroupSize.
+void store_indexes(size_t first_index, unsigned bits, uint16_t* output) {
+  const __m128i positions = _mm_cvtepu8_epi16(_mm_loadl_epi64(reinterpret_cast<const __m128i*>(&kBitPositions[bits])));
+  _mm_storeu_si128(reinterpret_cast<__m128i*>(output),
+                   _mm_or_si128(positions, _mm_set1_epi16(static_cast<int16_t>(first_index))));
+}
 
 }  // namespace
 
@@ -106,12 +135,10 @@ void PacketBatch::read_datagrams(std::span<const ByteView> input, const KeyedHas
   addresses_[index] = {packet.source, packet.destination};
 }
 
-void PacketBatch::look_up_sessions(SessionTable& table, std::optional<ObserverMode> mode) {
+void PacketBatch::look_up_sessions(SessionCache& cache, std::optional<ObserverMode> mode) {
   const size_t count = datagrams.size();
-  for (size_t first = 0; mode && first < count; first += SessionTable::kHashedKeyCountMax) {
-    const size_t part_count = std::min(count - first, SessionTable::kHashedKeyCountMax);
-    table.observe_hashed({&keys[first], part_count}, *mode, {&lookup_results[first], part_count});
-  }
+  const SessionTable& table = cache.get_table();
+  if (mode) cache.observe_hashed({keys.data(), count}, *mode, lookup_results);
   for (size_t index = 0; !mode && index < count; ++index) {
     const auto session = has_ports(index) ? table.find(keys[index].to_packed_entry().unpack({}).key) : std::nullopt;
     lookup_results[index].proof = session ? session->entry.value.proof : ProofLevel::kNone;
@@ -122,8 +149,14 @@ void PacketBatch::look_up_sessions(SessionTable& table, std::optional<ObserverMo
   uint16_t* const hit_indexes = hits.get_end();
   uint16_t* const miss_indexes = misses.get_end();
   size_t hit_count = 0;
-#pragma GCC unroll 4
-  for (size_t index = 0; index < count; ++index) {
+  size_t index = 0;
+  for (; index + kGroupSize <= count; index += kGroupSize) {
+    const unsigned miss_bits = find_misses(&lookup_results[index]);
+    store_indexes(index, ~miss_bits & UINT8_MAX, &hit_indexes[hit_count]);
+    store_indexes(index, miss_bits, &miss_indexes[index - hit_count]);
+    hit_count += kGroupSize - std::popcount(miss_bits);
+  }
+  for (; index < count; ++index) {
     hit_indexes[hit_count] = miss_indexes[index - hit_count] = static_cast<uint16_t>(index);
     hit_count += to_opaque_count(static_cast<bool>(lookup_results[index]));
   }

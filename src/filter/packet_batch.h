@@ -9,7 +9,7 @@
 #include "filter/verdict.h"
 #include "rules/lookup/header_screen.h"
 #include "session/hashed_key.h"
-#include "session/table.h"
+#include "session/session_cache.h"
 
 namespace seawall::filter {
 
@@ -92,7 +92,7 @@ struct PacketBatch {
   /// Validates every datagram, and gives it a key, a header and the verdict of a session.
   void read_datagrams(std::span<const ByteView> input, const KeyedHash& table_hash, const rules::HeaderScreen& screen);
   /// Sets `lookup_results`, `hits` and `misses`. Without a `mode`, the packets do not count as their sessions' traffic.
-  void look_up_sessions(SessionTable& table, std::optional<ObserverMode> mode);
+  void look_up_sessions(SessionCache& cache, std::optional<ObserverMode> mode);
 
   bool has_ports(size_t index) const { return headers[index].kind != rules::HeaderScreen::kPortlessKind; }
 

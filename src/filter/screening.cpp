@@ -100,15 +100,16 @@ class MatchSplitter {
   uint16_t* admissible_end_;
 };
 
-/// Screens the IPv4 misses whose addresses need no look-up, and appends the other misses to the list of their family.
-[[gnu::flatten, gnu::noinline]] void screen_ordinary_misses(const PacketBatch& batch, const rules::RuleSet& rules,
-                                                            ScreenedPackets& screened, IndexList& admissible,
-                                                            std::array<IndexList, 2>& others) {
+/// Screens the IPv4 `indexes` whose addresses need no look-up, and appends the other misses to the list of their
+/// family.
+[[gnu::flatten, gnu::noinline]] void screen_ordinary_misses(const PacketBatch& batch, const IndexList& indexes,
+                                                            const rules::RuleSet& rules, ScreenedPackets& screened,
+                                                            IndexList& admissible, std::array<IndexList, 2>& others) {
   const HeaderScreen& screen = rules.get_header_screen();
   const RuleBits kept_bits = ~(screen.get_block_address_bits().source | screen.get_other_address_bits().source);
-  const rules::Ipv4Range range = PrefixFinder(rules, batch, batch.misses).get_enforced_range();
+  const rules::Ipv4Range range = PrefixFinder(rules, batch, indexes).get_enforced_range();
   MatchSplitter splitter(screened, 0, admissible);
-  for (const uint16_t index : batch.misses) {
+  for (const uint16_t index : indexes) {
     const HashedKey& key = batch.keys[index];
     const auto destination_offset = static_cast<uint32_t>(key.address_word - range.first_low);
     if (key.is_ipv6() || rules.may_be_special_source(key.address_word >> 32) || destination_offset >= range.count)
@@ -168,6 +169,45 @@ template <bool IsIpv6>
   splitter.finish_lists();
 }
 
+/// Applies the rule at `position` of HeaderScreen::get_certain_source_limits, and clears that bit, for each packet of
+/// `screened` that no earlier rule matches and that needs no matcher, which would charge it again. Removes the refused
+/// ones.
+[[gnu::flatten, gnu::noinline]] void apply_source_limit(PacketBatch& batch, const rules::RuleSet& rules,
+                                                        size_t position, RuleCounters& counters,
+                                                        SourceGate& source_gate, Instant now,
+                                                        ScreenedPackets& screened) {
+  const HeaderScreen& screen = rules.get_header_screen();
+  const RuleBits bit = RuleBits{1} << position;
+  const RuleBits limit_bits = screen.get_certain_source_limits();
+  const RuleBits uncertain_bits = ~screen.get_certain_denials();
+  const RuleBits unusual_bits = get_unusual_bits(screen);
+  const uint16_t rule_index = screen.get_rule_index(position);
+  const uint32_t budget_index = rules.get_budget_index(rule_index);
+  PerPacket<std::pair<ScreenedPackets::Item*, uint64_t>> charges;
+  size_t charge_count = 0;
+  for (ScreenedPackets::Item& item : screened.get_items()) {
+    if ((item.bits & unusual_bits) != 0) [[unlikely]] {
+      item.bits = finish_screening(batch, item.index, rules, item.bits);
+    }
+    const RuleBits other_bits = item.bits & ~limit_bits;
+    if (((item.bits & -item.bits) ^ bit) != 0 || (other_bits & -other_bits & uncertain_bits) != 0) continue;
+    charges[charge_count++] = {&item, source_gate.prefetch_tokens(batch.get_addresses(item.index).first, budget_index)};
+  }
+  if (charge_count == 0) return;
+  counters.count_match(rule_index, charge_count);
+  const uint32_t rate = rules.get_rules()[rule_index].rate_limit.value_or(rules::RateLimit{}).packets_per_second;
+  constexpr uint32_t kRefused = UINT32_MAX;
+  bool has_refusals = false;
+  for (const auto& [item, hash] : std::span(charges.data(), charge_count)) {
+    item->bits &= ~bit;
+    if (source_gate.try_take_tokens(hash, rate, now)) continue;
+    batch.verdicts[std::exchange(item->index, kRefused)] = {.reason = Reason::kRateLimit, .rule_index = rule_index};
+    has_refusals = true;
+  }
+  if (has_refusals)
+    screened.count -= std::ranges::remove(screened.get_items(), kRefused, &ScreenedPackets::Item::index).size();
+}
+
 /// Sorts `indexes`, which consist of a few ascending runs. A budget then serves packets in their order of arrival.
 void merge_runs(IndexList& indexes) {
   for (const uint16_t* middle = nullptr; (middle = std::ranges::is_sorted_until(indexes)) != indexes.end();) {
@@ -177,6 +217,31 @@ void merge_runs(IndexList& indexes) {
     merged.append({run_end, indexes.end()});
     indexes.clear();
     indexes.append(merged);
+  }
+}
+
+/// Calls `visit_undecided(index, bits)` for the packets of `screened` that it does not deny.
+void apply_certain_denials(PacketBatch& batch, const rules::RuleSet& rules, ScreenedPackets& screened,
+                           RuleCounters& counters, auto visit_undecided) {
+  const HeaderScreen& screen = rules.get_header_screen();
+  const std::span matched = screened.get_items();
+  const RuleBits unusual_bits = get_unusual_bits(screen);
+  for (size_t position = 0, count = matched.size(); position < count;) {
+    const size_t index = matched[position].index;
+    const RuleBits initial_bits = matched[position++].bits;
+    const bool is_usual = (initial_bits & unusual_bits) == 0;
+    const RuleBits bits = is_usual ? initial_bits : finish_screening(batch, index, rules, initial_bits);
+    if ((bits & -bits & screen.get_certain_denials()) == 0) {
+      visit_undecided(index, bits);
+      continue;
+    }
+    const Verdict verdict{.reason = Reason::kDenyRule, .rule_index = screen.get_rule_index(std::countr_zero(bits))};
+    batch.verdicts[index] = verdict;
+    // The next packets of a flood usually have the same bits, and then the same verdict.
+    const size_t first_position = position - 1;
+    for (; is_usual && position < count && matched[position].bits == bits; ++position)
+      batch.verdicts[matched[position].index] = verdict;
+    counters.count_match(verdict.rule_index, position - first_position);
   }
 }
 
@@ -197,35 +262,36 @@ void merge_runs(IndexList& indexes) {
   }
 }
 
-void screen_misses(PacketBatch& batch, const rules::RuleSet& rules, RuleCounters& counters,
-                   AdmissibleMisses& admissible, IndexList& unscreened) {
+void deny_reflected_misses(PacketBatch& batch, const rules::RuleSet& rules, RuleCounters& counters) {
+  if (rules.get_header_screen().get_certain_denials() == 0) return;
+  IndexList reflected;
+  batch.misses.move_if(reflected,
+                       [&](size_t index) { return batch.keys[index].low_port_cell < LowPortIndex::kHighPortCell; });
+  if (reflected.empty()) return;
   std::array<IndexList, 2> others;
   ScreenedPackets screened;
-  screen_ordinary_misses(batch, rules, screened, admissible.ipv4, others);
+  screen_ordinary_misses(batch, reflected, rules, screened, batch.misses, others);
+  for (const IndexList& indexes : others) batch.misses.append(indexes);
+  apply_certain_denials(batch, rules, screened, counters,
+                        [&](size_t index, RuleBits /*bits*/) { batch.misses.append(index); });
+}
+
+void screen_misses(PacketBatch& batch, const rules::RuleSet& rules, RuleCounters& counters, SourceGate& source_gate,
+                   Instant now, AdmissibleMisses& admissible, IndexList& unscreened) {
+  std::array<IndexList, 2> others;
+  ScreenedPackets screened;
+  screen_ordinary_misses(batch, batch.misses, rules, screened, admissible.ipv4, others);
   if (!others[0].empty()) screen_family<false>(batch, others[0], rules, screened, admissible.ipv4);
   if (!others[1].empty()) screen_family<true>(batch, others[1], rules, screened, admissible.ipv6);
-  const std::span matched = screened.get_items();
-
   const HeaderScreen& screen = rules.get_header_screen();
-  const RuleBits unusual_bits = get_unusual_bits(screen);
-  for (size_t position = 0, count = matched.size(); position < count;) {
-    const size_t index = matched[position].index;
-    const RuleBits initial_bits = matched[position++].bits;
-    const bool is_usual = (initial_bits & unusual_bits) == 0;
-    const RuleBits bits = is_usual ? initial_bits : finish_screening(batch, index, rules, initial_bits);
-    if ((bits & -bits & screen.get_certain_denials()) == 0) {
-      bits == 0 ? admissible.append(batch, index) : unscreened.append(index);
-      continue;
-    }
-    const Verdict verdict{.reason = Reason::kDenyRule, .rule_index = screen.get_rule_index(std::countr_zero(bits))};
-    batch.verdicts[index] = verdict;
-    // The next packets of a flood usually have the same bits, and then the same verdict.
-    const size_t first_position = position - 1;
-    for (; is_usual && position < count && matched[position].bits == bits; ++position)
-      batch.verdicts[matched[position].index] = verdict;
-    counters.count_match(verdict.rule_index, position - first_position);
+  for (RuleBits bits = screen.get_certain_source_limits(); bits != 0; bits &= bits - 1) {
+    apply_source_limit(batch, rules, std::countr_zero(bits), counters, source_gate, now, screened);
   }
-  if (!others[0].empty()) merge_runs(admissible.ipv4);
+
+  apply_certain_denials(batch, rules, screened, counters, [&](size_t index, RuleBits bits) {
+    bits == 0 ? admissible.append(batch, index) : unscreened.append(index);
+  });
+  if (!others[0].empty() || screen.get_certain_source_limits() != 0) merge_runs(admissible.ipv4);
   merge_runs(unscreened);
 }
 

@@ -61,6 +61,9 @@ void SharedState::add_hints(std::span<const Hint> hints, Instant now) {
         flow_cache.locate_flow(next_hash).prefetch();
         entry_prefilter.prefetch(next_hash);
         if (next.kind == HintKind::kActiveFlow) address_index.prefetch(address_index.hash_remote(next.key.remote));
+        if (next.kind != HintKind::kExpectedReply) continue;
+        admitted_queries.prefetch(next_hash);
+        contacted_pairs.prefetch(address_index.hash_pair(next.key.remote, next.key.server));
       }
     }
     const Hint& hint = hints[index];

@@ -6,6 +6,7 @@
 #include "base/huge_array.h"
 #include "filter/admission/allowance_table.h"
 #include "filter/admission/attempt_sketch.h"
+#include "filter/admission/budget_demand.h"
 #include "filter/admission/budget_table.h"
 #include "filter/admission/challenge.h"
 #include "filter/admission/entry_prefilter.h"
@@ -120,6 +121,7 @@ struct SharedState {
   /// need a hint: those to closed ports, and those from reflector ports in an overload.
   EntryPrefilter hint_prefilter{{hint_lines.data(), hint_lines.size()}};
   BudgetTable budgets;
+  BudgetDemand budget_demand;
   JoinCreditTable join_credits;
   AllowanceTable allowances;
   SourceGate source_gate{flow_hash};

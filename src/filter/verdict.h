@@ -39,6 +39,7 @@ enum class Reason : uint8_t {
   kForgedSource,
   kBlockRule,
   kDenyRule,
+  kCustomerRule,
   kRateLimit,
   kSessionCap,
   kClosedPort,
@@ -103,6 +104,7 @@ inline constexpr auto kReasons = std::to_array<ReasonText>({
     {"forged_source", "the source is in a protected prefix or is a probe address, and no allow rule names it"},
     {"block_rule", "a block rule matches"},
     {"deny_rule", "a deny rule matches"},
+    {"customer_rule", "a rule of the server's customer matches"},
     {"rate_limit", "the matching rule's packets_per_second is exceeded"},
     {"session_cap", "the session exceeds its rate cap"},
     {"closed_port", "no service of the server has this port"},
@@ -153,7 +155,7 @@ struct Verdict {
   Reason reason = Reason::kEstablished;
   /// The destination is in observe mode, so the packet is forwarded although `reason` would not forward it.
   bool is_observed = false;
-  uint16_t rule_index = kNoRule;  ///< The rule that decided.
+  uint16_t rule_index = kNoRule;  ///< The rule that decided. For kCustomerRule, among those of the server.
 
   constexpr bool is_forwarded() const {
     return (static_cast<int>(is_observed) | static_cast<int>(reason < Reason::kChallenged)) != 0;  // Without a branch.

@@ -5,6 +5,7 @@
 #include "node/admin/filter_endpoints.h"
 #include "node/attacks/attack_endpoints.h"
 #include "node/soft_state/challenge_answer_file.h"
+#include "node/traffic/traffic_collector.h"
 #include "node/workers/filter_worker.h"
 #include "node/workers/packet_plane.h"
 #include "node/workers/packet_ports.h"
@@ -30,7 +31,11 @@ class FilterPlane : public PacketPlane {
   }
 
   void start() override { state_.add_hints(load_challenge_answers(context_), read_clock()); }
-  void stop() override { store_challenge_answers(context_, soft_state_.collect_challenge_answers()); }
+  void stop() override {
+    traffic_thread_.request_stop();
+    store_challenge_answers(context_, soft_state_.collect_challenge_answers());
+    traffic_thread_ = {};
+  }
 
   SoftStateHandler& get_soft_state_handler() override { return soft_state_; }
   void hand_over_flows() override { soft_state_.hand_over_flows(); }
@@ -42,6 +47,7 @@ class FilterPlane : public PacketPlane {
     std::vector<const attacks::TrafficSampler*> traffic_samplers(workers_.size());
     std::ranges::transform(workers_, traffic_samplers.begin(),
                            [](auto& worker) { return &worker->get_traffic_sampler(); });
+    traffic_thread_ = traffic::start_traffic_recorder(api, traffic_samplers);
     add_traffic_endpoint(api, std::move(traffic_samplers));
   }
 
@@ -59,6 +65,11 @@ class FilterPlane : public PacketPlane {
   }
 
   uint64_t count_send_failures() const override { return sum_over_workers(&FilterWorker::get_send_failure_count); }
+
+  std::function<std::string(const Endpoint&)> get_failure_finder() const override {
+    if (!context_.get_node().is_routed()) return {};
+    return std::bind_front(&PortGroup::find_routed_failure, &ports_);
+  }
 
   uint64_t count_queue_drops() const override { return ports_.read_status().drop_count; }
 
@@ -157,6 +168,7 @@ class FilterPlane : public PacketPlane {
   FilterSoftState soft_state_{state_};
   filter::SamplerRegistry samplers_;
   std::vector<std::unique_ptr<FilterWorker>> workers_;
+  std::jthread traffic_thread_;  ///< Reads the samplers of workers_.
 };
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "node/admin/endpoints.h"
 #include "node/admin/node_report.h"
 #include "node/admin/secrets_endpoints.h"
+#include "node/admin/token_endpoints.h"
 #include "node/node_descriptor.h"
 #include "rules/lookup/rule_set.h"
 
@@ -42,14 +43,20 @@ std::vector<Endpoint> list_next_hops(const NodeState& state) {
   return next_hops;
 }
 
-std::vector<BfdEndpoint> make_bfd_endpoints(NodeState& state, const OutputMonitor& output_monitor) {
+std::vector<BfdEndpoint> make_bfd_endpoints(NodeState& state, const OutputMonitor& output_monitor,
+                                            bgp::Speaker& speaker) {
   const std::vector<Endpoint> routers = get_router_addresses(state);
   const auto make_endpoint = [&](const Endpoint& address, Health health_min) {
     return BfdEndpoint{
         .local_address = address,
         .peer_addresses = routers,
         .is_healthy = [&state, health_min] { return state.get_health(read_clock()) >= health_min; },
-        .is_healthy_for_peer = [&output_monitor](size_t index) { return !output_monitor.is_refused(index); },
+        .is_healthy_for_peer =
+            [&output_monitor, &speaker, address, routers](size_t index) {
+              return !output_monitor.is_refused(index) && speaker.may_raise_bfd(address, routers[index]);
+            },
+        .on_session_change = [&speaker, address, routers](
+                                 size_t index, bool is_up) { speaker.set_bfd_state(address, routers[index], is_up); },
         .may_recover =
             [&state](Instant failure_time) {
               return state.is_bypassed() ||
@@ -121,15 +128,16 @@ Node::Node(const ClusterDirectory& directory, std::string_view name, Role role)
       host_(state_),
       plane_(role == Role::kFilter ? make_filter_plane(state_) : make_tracker_plane(state_)),
       input_monitor_(state_.get_node().packet_address.address, state_.get_node().bfd_ready_address.address),
-      output_monitor_(state_.get_node().packet_address.address, list_next_hops(state_)),
-      bfd_(make_bfd_endpoints(state_, output_monitor_),
+      output_monitor_(state_.get_node().packet_address.address, list_next_hops(state_), plane_->get_failure_finder()),
+      bfd_(make_bfd_endpoints(state_, output_monitor_, bgp_speaker_),
            {state_.get_cluster().bfd_interval, static_cast<uint8_t>(state_.get_cluster().bfd_multiplier)}),
       soft_state_(state_.get_node().id, host_.get_network(), state_.get_workers(), plane_->get_soft_state_handler()),
       drain_controller_(state_, host_, state_.get_workers(), *plane_, bfd_,
                         [this] { return read_routing(bfd_, state_, /*link_mtu=*/0); }),
       admin_server_({.address = state_.get_node().admin_address,
                      .access = make_admin_access(state_.get_node(), state_.get_secrets().get_credentials()),
-                     .cluster_id = state_.get_secrets().get_cluster_id()}),
+                     .cluster_id = state_.get_secrets().get_cluster_id(),
+                     .find_principal = std::bind_front(find_token_principal, std::ref(*this))}),
       monitor_server_({.address = state_.get_node().monitor_address, .body_bytes_max = 0}) {
   try {
     start_parts();
@@ -150,14 +158,18 @@ void Node::start_parts() {
   add_report_endpoints();
   add_lifecycle_endpoints(*this);
   add_secrets_endpoints(state_, admin_server_);
+  add_route_list_endpoint(*this, admin_server_.get_router());
   add_endpoints(*this);
   plane_->add_endpoints(*this);
-  if (state_.get_node().is_voter) attack_monitor_.emplace(*this, state_.get_join_counter());
+  if (state_.get_node().is_voter)
+    attack_monitor_.emplace(*this, state_.get_join_counter(), *upstream_.get_controller());
+  if (state_.get_node().is_voter) traffic_collector_.emplace(*this);
   host_.start({.on_health_change = [this] { bfd_.notify_health_change(); },
                .on_event = [this](const replication::Event& event) { plane_->on_event(event); },
                .read_routing =
                    [this, router_ids = list_router_ids(state_.get_cluster())] {
                      replication::Routing routing = read_routing(bfd_, state_, input_monitor_.get_link_mtu());
+                     if (state_.get_node().is_routed()) routing.link_mtu = 0;  // It needs no room for a tunnel.
                      if (const auto retired = drain_controller_.get_retired_routers(); retired != 0)
                        routing.retired_routers = retired;
                      if (const auto routers = router_probe_.get_answering_routers(); routers != 0)
@@ -165,6 +177,7 @@ void Node::start_parts() {
                      routing.router_ids = router_ids;
                      return routing;
                    }});
+  bgp_speaker_.start([this] { bfd_.notify_health_change(); });
 
   configure_thread("seawall", ThreadPriority::kPacket);
   plane_->start();
@@ -176,30 +189,35 @@ void Node::start_parts() {
                                                  [this](const std::stop_token&) { read_prefix_traffic(); });
   admin_server_.start();
   monitor_server_.start();
+  upstream_.start();
   if (attack_monitor_) attack_monitor_->start();
+  if (traffic_collector_) traffic_collector_->start();
   if (state_.get_node().is_voter) feed_updater_.start();
 }
 
 void Node::stop_parts() {
   prefix_traffic_thread_ = {};
   is_stopping_ = true;
+  bgp_speaker_.stop();
   feed_updater_.request_stop();
   state_.get_workers().stop_workers();
   soft_state_.stop_thread();
   host_.stop();
   feed_updater_.join();
   if (attack_monitor_) attack_monitor_->stop();
+  if (traffic_collector_) traffic_collector_->stop();
+  upstream_.stop();
   monitor_server_.stop();
   admin_server_.stop();
   plane_->stop();
 }
 
-void Node::add_route(std::string method, std::string path, HttpHandler handler) {
-  admin_server_.add_route(std::move(method), std::move(path), std::move(handler));
+void Node::add_route(std::string method, std::string path, RouteAccess access, HttpHandler handler) {
+  admin_server_.add_route(std::move(method), std::move(path), access, std::move(handler));
 }
 
 void Node::add_monitor_route(std::string path, HttpHandler handler) {
-  monitor_server_.add_route("GET", std::move(path), std::move(handler));
+  monitor_server_.add_route("GET", std::move(path), Scope::kAnyToken, std::move(handler));
 }
 
 void Node::run_on_replica(const ReplicaTask& task) { wait_for_result(host_.submit_task(task)); }
@@ -232,12 +250,13 @@ void Node::read_prefix_traffic() {
     used_nodes[node.id] = node.role == self.role && (known_nodes[node.id] || !is_ready);
   }
   const uint64_t loss_count = plane_->count_queue_drops() + plane_->count_send_failures();
-  prefix_traffic_.read_samples(state->rules.get(), loss_count, used_nodes.set(self.id), now);
+  prefix_traffic_.read_samples(state->rules.get(), loss_count, used_nodes.set(self.id), now,
+                               upstream_.make_diversion_test());
 }
 
 void Node::add_report_endpoints() {
   const auto send_status = [this](const HttpRequest&, HttpResponse& response) { response.send_json(get_status()); };
-  add_route("GET", "/v1/status", send_status);
+  add_route("GET", "/v1/status", Scope::kStatusRead, send_status);
   add_monitor_route("/v1/status", [this](const HttpRequest&, HttpResponse& response) {
     nlohmann::json status = get_status();
     remove_block_counters(status);
@@ -288,15 +307,22 @@ std::vector<NamedValue> Node::list_local_counters() {
                                     .help = "Processes that ended without a clean stop just before this one.",
                                     .value = crash_marker_->get_crash_count(),
                                     .is_gauge = true}};
-  counters.push_back(
-      {"disk_errors", "Failed writes and damaged files.",
-       host_.get_disk().get_error_count() + (attack_monitor_ ? attack_monitor_->get_disk_error_count() : 0)});
+  counters.push_back({"disk_errors", "Failed writes and damaged files.",
+                      host_.get_disk().get_error_count() + upstream_.get_disk_error_count() +
+                          (attack_monitor_ ? attack_monitor_->get_disk_error_count() : 0) +
+                          (traffic_collector_ ? traffic_collector_->get_disk_error_count() : 0)});
   counters.push_back({"peer_refusals", "Connections refused for their cluster, key or node id.",
                       host_.get_network().get_refusal_count()});
   counters.push_back({.name = "routers_without_next_hop",
                       .help = "Routers that lack next_hop in the cluster file, and so depend on another router.",
                       .value = state_.get_cluster().list_undeclared_routers().size(),
                       .is_gauge = true});
+  counters.push_back({.name = "bgp_sessions_down",
+                      .help = "BGP sessions with routers that are not established.",
+                      .value = static_cast<uint64_t>(
+                          std::ranges::count(bgp_speaker_.list_sessions(), false, &bgp::SessionStatus::is_established)),
+                      .is_gauge = true});
+  std::ranges::move(upstream_.get_counters(), std::back_inserter(counters));
   std::ranges::move(feed_updater_.get_counters(), std::back_inserter(counters));
   std::ranges::move(plane_->get_counters(), std::back_inserter(counters));
   if (attack_monitor_) std::ranges::move(attack_monitor_->get_counters(), std::back_inserter(counters));

@@ -9,6 +9,7 @@
 #include "node/admin/admin_api.h"
 #include "node/admin/recent_counters.h"
 #include "node/attacks/attack_monitor.h"
+#include "node/bgp/speaker.h"
 #include "node/crash_marker.h"
 #include "node/drain_controller.h"
 #include "node/evidence/prefix_traffic.h"
@@ -16,6 +17,8 @@
 #include "node/router_probe.h"
 #include "node/soft_state/soft_state_channel.h"
 #include "node/stop_request.h"
+#include "node/traffic/traffic_collector.h"
+#include "node/upstream/upstream_service.h"
 
 namespace seawall {
 
@@ -28,7 +31,7 @@ class Node final : public AdminApi {
   Node(const ClusterDirectory& directory, std::string_view name, Role role);
   ~Node() override;
 
-  void add_route(std::string method, std::string path, HttpHandler handler) override;
+  void add_route(std::string method, std::string path, RouteAccess access, HttpHandler handler) override;
   void add_monitor_route(std::string path, HttpHandler handler) override;
   void run_on_replica(const ReplicaTask& task) override;
   std::string run_request(const RequestStarter& start) override;
@@ -44,6 +47,7 @@ class Node final : public AdminApi {
   }
   bool is_stopping() const override { return is_stopping_; }
 
+  bgp::Speaker& get_bgp_speaker() { return bgp_speaker_; }
   DrainController& get_drain_controller() { return drain_controller_; }
   ReplicaHost& get_replica_host() { return host_; }
   StopRequest& get_stop_request() { return stop_request_; }
@@ -81,6 +85,7 @@ class Node final : public AdminApi {
   InputMonitor input_monitor_;
   OutputMonitor output_monitor_;
   RouterProbe router_probe_{state_.get_cluster(), state_.get_node(), state_.get_workers()};
+  bgp::Speaker bgp_speaker_{state_.get_cluster(), state_.get_node()};
   BfdTransport bfd_;
   SoftStateChannel soft_state_;
   DrainController drain_controller_;
@@ -88,7 +93,9 @@ class Node final : public AdminApi {
   HttpServer admin_server_;
   HttpServer monitor_server_;
   std::optional<CrashMarker> crash_marker_;
-  std::optional<AttackMonitor> attack_monitor_;  ///< On voters.
+  upstream::UpstreamService upstream_{*this, plane_->list_address_samplers(), state_.get_join_counter(), bgp_speaker_};
+  std::optional<AttackMonitor> attack_monitor_;                 ///< On voters.
+  std::optional<traffic::TrafficCollector> traffic_collector_;  ///< On voters.
   FeedUpdater feed_updater_{*this};
   RecentCounters recent_counters_;
   PrefixTraffic prefix_traffic_{state_.get_node().role, plane_->list_address_samplers()};

@@ -44,7 +44,7 @@ HugeAllocator make_allocator(RetainedMemory* memory) {
 }
 
 HugeCommitter make_committer(RetainedMemory* memory) {
-  static constexpr size_t kTaskSize = 8 * kHugePageSize;
+  static constexpr size_t kTaskSize = 32 * kHugePageSize;
   return [memory](void* start, size_t size) {
     if (size < kHugePageSize && memory == nullptr) return;
     run_in_parallel((size + kTaskSize - 1) / kTaskSize, [&](size_t index) {
@@ -69,6 +69,7 @@ NodeState::NodeState(ClusterDirectory directory, std::string_view name, Role rol
       table_({.max_sessions = cluster_.max_sessions,
               .hash_key = secrets_.derive_key(KeyPurpose::kSessionTable),
               .count_servers = node_.is_voter,
+              .has_key_filter = role == Role::kFilter,
               .address_index = &address_index_,
               .listener = role == Role::kTracker ? static_cast<SessionListener*>(this) : nullptr,
               .allocator = make_allocator(retained_memory_.get()),

@@ -1,5 +1,7 @@
 #include "node/router_probe.h"
 
+#include <linux/if_packet.h>
+#include <net/if.h>
 #include <poll.h>
 #include <sodium.h>
 #include <spdlog/spdlog.h>
@@ -8,6 +10,7 @@
 
 #include "base/file_descriptor.h"
 #include "io/clock.h"
+#include "io/datagram/network_interface.h"
 #include "io/socket_address.h"
 #include "io/thread/thread_priority.h"
 #include "packet/builder.h"
@@ -73,6 +76,11 @@ class RouterProbe::Implementation {
         query_socket_(open_socket({node.packet_address.address, kQueryPort})),
         own_socket_(open_socket({node.bfd_ready_address.address, 0})),
         own_endpoint_(read_local_endpoint(own_socket_)) {
+    if (node.is_routed()) {
+      link_socket_ = FileDescriptor(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+      if (!link_socket_)
+        throw_system_error("cannot open a packet socket for queries to the routers; grant CAP_NET_RAW");
+    }
     randombytes_buf(nonce_.data(), nonce_.size());
     for (std::atomic<Instant>& time : answered_query_times_) time = replication::kNever;
     thread_ = std::jthread([this](const std::stop_token& stop_token) { run_loop(stop_token); });
@@ -137,15 +145,38 @@ class RouterProbe::Implementation {
                                            .destination_port = destination.port,
                                            .payload = {reinterpret_cast<const uint8_t*>(&query), sizeof(query)}},
                                           {cluster_.next_hop_mac, cluster_.filter_mac});
+    if (link_socket_) {
+      send_on_link(ByteView(datagram).subspan(kDatagramIpOffset), query.router_address);
+      return;
+    }
     const SocketAddress router = SocketAddress::from_endpoint({query.router_address, node_.packet_address.port});
     sendto(own_socket_.get(), datagram.data(), datagram.size(), 0, &router.generic, router.get_size());
+  }
+
+  /// The kernel's own routes would deliver `packet` on this machine or its link, without the router.
+  void send_on_link(ByteView packet, const Address& router_address) const {
+    std::optional<MacAddress> mac_address;
+    try {
+      mac_address = find_neighbour(node_.input_interface, router_address);
+    } catch (const Error&) {  // The process has no free descriptor.
+      return;
+    }
+    if (!mac_address) return;
+    sockaddr_ll router{.sll_family = AF_PACKET,
+                       .sll_protocol = htons(kEtherTypeIpv4),
+                       .sll_ifindex = static_cast<int>(if_nametoindex(node_.input_interface.c_str())),
+                       .sll_halen = sizeof(MacAddress)};
+    std::ranges::copy(*mac_address, router.sll_addr);
+    sendto(link_socket_.get(), packet.data(), packet.size(), 0, reinterpret_cast<const sockaddr*>(&router),
+           sizeof(router));
   }
 
   const ClusterConfig& cluster_;
   const NodeConfig& node_;
   const WorkerPool& workers_;
   FileDescriptor query_socket_;
-  FileDescriptor own_socket_;  ///< Sends everything, and receives the answers.
+  FileDescriptor own_socket_;   ///< Sends everything, and receives the answers.
+  FileDescriptor link_socket_;  ///< Sends instead on a routed filter.
   Endpoint own_endpoint_;
   decltype(Query::nonce) nonce_{};
   std::array<std::atomic<Instant>, ClusterConfig::kRouterCountMax> answered_query_times_;

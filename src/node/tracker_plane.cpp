@@ -2,6 +2,7 @@
 #include "io/thread/periodic_thread.h"
 #include "node/history/history_recorder.h"
 #include "node/timeout_class_updater.h"
+#include "node/upstream/fragment_senders.h"
 #include "node/workers/packet_plane.h"
 #include "node/workers/packet_ports.h"
 #include "node/workers/tracker_worker.h"
@@ -130,6 +131,7 @@ class TrackerPlane final : public PacketPlane, private SessionListener {
                               [&updater = *class_updater_](const std::stop_token&) { updater.update_sessions(); });
   }
   void stop() override {
+    fragment_thread_ = {};
     class_thread_ = {};
     companion_thread_ = {};
     history_.stop_writer();
@@ -145,6 +147,9 @@ class TrackerPlane final : public PacketPlane, private SessionListener {
   void add_endpoints(AdminApi& api) override {
     add_history_endpoint(api, history_);
     if (node_.is_voter) class_updater_.emplace(api);
+    std::vector<const attacks::JoinCounter*> rings(workers_.size());
+    std::ranges::transform(workers_, rings.begin(), [](auto& worker) { return &worker->get_fragment_senders(); });
+    fragment_thread_ = upstream::start_fragment_sender_recorder(api, std::move(rings));
   }
 
   void run_worker(WorkerHandle& worker) override { workers_[worker.get_index()]->run_until_stopped(worker); }
@@ -255,6 +260,7 @@ class TrackerPlane final : public PacketPlane, private SessionListener {
   TrackerSoftState soft_state_{node_.id, context_.get_table()};
   std::vector<std::unique_ptr<TrackerWorker>> workers_;
   std::optional<TimeoutClassUpdater> class_updater_;
+  std::jthread fragment_thread_;
   std::jthread class_thread_;
   std::atomic<int> requested_scan_count_ = 0;
   std::jthread companion_thread_;

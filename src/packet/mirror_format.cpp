@@ -90,10 +90,7 @@ std::span<uint8_t> convert_to_vxlan(std::span<uint8_t> copy, MirrorFormat format
     start -= kEthernetHeaderSize;
     std::memset(start, 0, kEthernetHeaderSize - 2);
   }
-  start -= kVxlanHeaderSize;
-  std::memset(start, 0, kVxlanHeaderSize);
-  *start = kVxlanValidFlag;
-  return {start, copy.data() + copy.size()};
+  return prepend_vxlan_header({start, copy.data() + copy.size()});
 }
 
 }  // namespace seawall

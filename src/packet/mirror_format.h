@@ -28,6 +28,14 @@ struct MirroredContent {
 /// Parses the encapsulation of `copy`. Returns nothing if it is unknown, truncated or followed by no content.
 std::optional<MirroredContent> find_mirrored_content(ByteView copy, MirrorFormat format);
 
+/// Overwrites the bytes before an Ethernet `frame`, and returns the VXLAN datagram.
+inline std::span<uint8_t> prepend_vxlan_header(std::span<uint8_t> frame) {
+  uint8_t* start = frame.data() - kVxlanHeaderSize;
+  std::memset(start, 0, kVxlanHeaderSize);
+  *start = kVxlanValidFlag;
+  return {start, kVxlanHeaderSize + frame.size()};
+}
+
 /// convert_to_vxlan may overwrite this many bytes before its input.
 inline constexpr size_t kMirrorHeadroom = kVxlanHeaderSize + kEthernetHeaderSize;
 

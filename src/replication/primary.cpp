@@ -45,7 +45,7 @@ void Primary::advance_log(const SessionLimits* limits) {
       std::erase_if(records, [](const Record& record) { return std::holds_alternative<record::StoreRules>(record); });
     }
     const auto changes_roster = [](const Record& record) { return std::holds_alternative<record::SetRoster>(record); };
-    if (std::ranges::none_of(records, changes_roster)) tick_clock_.decide(records);
+    if (std::ranges::none_of(records, changes_roster)) tick_clock_.decide(records, sequencer_.get_pressure_time());
   }
   sequencer_.append_batch(std::move(records));
 }

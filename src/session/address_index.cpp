@@ -16,6 +16,8 @@ constexpr unsigned kTickShift = 42;
 constexpr int32_t kRecentTickCount = 4096;
 constexpr int32_t kTcpTickCount = 65536;
 constexpr size_t kTicksPerSweep = 4096;
+/// Makes every difference of 22-bit ticks positive.
+constexpr int32_t kTickOffset = 1 << 22;
 
 uint64_t get_fingerprint(uint64_t hash_or_cell) { return hash_or_cell & ((uint64_t{1} << kLevelShift) - 1); }
 PairLevel get_level(uint64_t cell) { return static_cast<PairLevel>(cell >> kLevelShift & 3); }
@@ -94,33 +96,22 @@ PairLevel AddressIndex::find_level(uint64_t pair_hash, int32_t age_limit) const 
   }
 }
 
-bool AddressIndex::try_replace_cell(std::atomic<uint64_t>& target, uint64_t expected, uint64_t cell) const {
-  if (has_second_writer_.load(std::memory_order_acquire)) return target.compare_exchange_strong(expected, cell);
-  if (target.load(std::memory_order_relaxed) != expected) return false;
-  target.store(cell, std::memory_order_release);
-  return true;
-}
-
 bool AddressIndex::try_store_cell(size_t bucket_index, uint64_t cell, int32_t kept_ticks_min) {
+  // The minimum of each cell's ticks above its index. No branch, because the ages are unpredictable.
   auto& cells = buckets_[bucket_index].cells;
-  while (true) {
-    std::atomic<uint64_t>* victim = nullptr;
-    uint64_t victim_cell = 0;
-    int32_t ticks_min = INT32_MAX;
-    if (const unsigned empty_cells = match_cells(cells.data(), 0); empty_cells != 0) {
-      if (try_replace_cell(cells[std::countr_zero(empty_cells)], 0, cell)) return true;
-    }
-    for (std::atomic<uint64_t>& candidate : cells) {
-      const uint64_t stored = candidate.load(std::memory_order_relaxed);
-      const int32_t ticks = stored == 0 ? INT32_MIN : get_ticks_to_expiry(stored);
-      if (ticks >= ticks_min || (ticks >= kept_ticks_min && get_level(stored) != PairLevel::kNone)) continue;
-      victim = &candidate;
-      victim_cell = stored;
-      ticks_min = ticks;
-    }
-    if (victim == nullptr) return false;
-    if (try_replace_cell(*victim, victim_cell, cell)) return true;
+  constexpr int32_t kKeptRank = INT32_MAX;
+  int32_t rank_min = kKeptRank;
+#pragma GCC unroll 8
+  for (int32_t index = 0; index < int32_t{kCellsPerBucket}; ++index) {
+    const uint64_t stored = cells[index].load(std::memory_order_relaxed);
+    const int32_t ticks = get_ticks_to_expiry(stored);
+    const int32_t kept_mask = -(int32_t{ticks >= kept_ticks_min} & int32_t{get_level(stored) != PairLevel::kNone});
+    const int32_t rank = stored == 0 ? 0 : (ticks + kTickOffset) * int32_t{kCellsPerBucket};
+    rank_min = std::min(rank_min, (rank + index) | (kept_mask & kKeptRank));
   }
+  if (rank_min == kKeptRank) return false;
+  cells[rank_min % kCellsPerBucket].store(cell, std::memory_order_release);
+  return true;
 }
 
 bool AddressIndex::try_update_cell(size_t bucket_index, uint64_t cell) {
@@ -131,14 +122,15 @@ bool AddressIndex::try_update_cell(size_t bucket_index, uint64_t cell) {
     if (get_fingerprint(stored ^ cell) != 0) continue;
     const int32_t added_ticks = get_ticks_to_expiry(cell) - get_ticks_to_expiry(stored);
     if (added_ticks <= 0 && get_level(cell) <= get_level(stored) && get_timeout_class(cell ^ stored) == 0) return true;
-    if (added_ticks >= 0 && get_level(cell) >= get_level(stored) && try_replace_cell(candidate, stored, cell)) {
+    if (added_ticks >= 0 && get_level(cell) >= get_level(stored)) {
+      candidate.store(cell, std::memory_order_release);
       return true;
     }
   }
   return false;
 }
 
-void AddressIndex::insert_cell(size_t home_index, uint64_t cell) {
+[[gnu::noinline]] void AddressIndex::insert_cell(size_t home_index, uint64_t cell) {
   if (try_update_cell(home_index, cell) || try_store_cell(home_index, cell)) return;
   const size_t other_index = get_other_index(home_index, cell);
   if (try_update_cell(other_index, cell) || try_store_cell(other_index, cell)) return;
@@ -152,7 +144,8 @@ void AddressIndex::insert_cell(size_t home_index, uint64_t cell) {
         const uint64_t moved = candidate.load(std::memory_order_relaxed);
         if (!try_store_cell(get_other_index(bucket_index, moved), moved, kept_ticks_min)) continue;
         ++move_count_;
-        if (try_replace_cell(candidate, moved, cell)) return;
+        candidate.store(cell, std::memory_order_release);
+        return;
       }
     }
   }
@@ -164,19 +157,29 @@ void AddressIndex::insert(uint64_t pair_hash, PairLevel level, Tick active_until
 
 [[gnu::flatten]] void AddressIndex::apply_updates(std::span<const Update> updates) {
   constexpr size_t kGroupSize = 128;
-  for (size_t offset = 0; offset < updates.size(); offset += kGroupSize) {
-    const auto group = updates.subspan(offset, std::min(kGroupSize, updates.size() - offset));
-    // A loop of its own, because other instructions between prefetches keep their page walks from overlapping.
+  const std::scoped_lock lock(update_mutex_);
+  const std::span buckets(buckets_.data(), buckets_.size());  // A copy, which the stores below cannot alias.
+  const auto store_cell = [&](uint64_t hash, uint64_t value) {
+    const size_t home_index = reduce_to_range(hash, buckets.size());
+    auto& cells = buckets[home_index].cells;
+    const uint64_t cell = get_fingerprint(hash) | value;
+    const unsigned empty_cells = match_cells(cells.data(), 0);
+    const unsigned matches = match_cells(cells.data(), cell);
+    auto& target = cells[std::countr_zero(empty_cells | 1U << (kCellsPerBucket - 1))];
+    if ((matches | target.load(std::memory_order_relaxed)) != 0) return insert_cell(home_index, cell);
+    target.store(cell, std::memory_order_release);
+  };
+  for (size_t first = 0; first < updates.size(); first += kGroupSize) {
+    const std::span group = updates.subspan(first, std::min(kGroupSize, updates.size() - first));
+    // A prefetch waits for its page walk, and only those of a loop that does nothing else are close enough to overlap.
     for (const Update& update : group) {
-      prefetch_memory(&buckets_[get_home_index(update.pair_hash)]);
-      prefetch_memory(&buckets_[get_home_index(update.remote_hash)]);
+      prefetch_memory(&buckets[reduce_to_range(update.pair_hash, buckets.size())]);
+      prefetch_memory(&buckets[reduce_to_range(update.remote_hash, buckets.size())]);
     }
     for (const Update& update : group) {
-      const auto insert_hash = [&](uint64_t hash, PairLevel level) {
-        insert_cell(get_home_index(hash), make_cell(hash, level, update.timeout_class, update.active_until));
-      };
-      insert_hash(update.pair_hash, update.level);
-      if (update.remote_hash != 0) insert_hash(update.remote_hash, PairLevel::kNone);
+      const uint64_t remote_value = make_cell(0, PairLevel::kNone, update.timeout_class, update.active_until);
+      store_cell(update.pair_hash, remote_value | make_cell(0, update.level, 0, 0));
+      if (update.remote_hash != 0) store_cell(update.remote_hash, remote_value);
     }
   }
 }

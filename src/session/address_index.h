@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <mutex>
 #include <span>
 
 #include "base/address.h"
@@ -45,8 +46,6 @@ class AddressIndex {
   void set_offload(Offload offload) { offload_ = std::move(offload); }
   /// A second thread may call this beside the writer.
   void apply_updates(std::span<const Update> updates);
-  /// That thread calls this after its last update, so that the writer needs no more compare-and-swap.
-  void end_concurrent_updates() { has_second_writer_.store(false, std::memory_order_release); }
 
   [[gnu::always_inline]] uint64_t hash_pair(const Address& remote, const Address& server) const {
     if (server.is_ipv4()) return hash_(remote.low, server.low);
@@ -70,7 +69,8 @@ class AddressIndex {
   // ---- Called by SessionTable on the writer's thread ----
 
   void record_updates(std::span<const Update> updates) {
-    apply_updates(updates.subspan(offload_ ? offload_(updates) : 0));
+    const size_t offloaded_count = offload_ ? offload_(updates) : 0;
+    if (offloaded_count < updates.size()) apply_updates(updates.subspan(offloaded_count));
   }
   /// Records a session of timeout class 0.
   void insert(uint64_t pair_hash, PairLevel level, Tick active_until);
@@ -99,17 +99,15 @@ class AddressIndex {
   /// Replaces the bucket's oldest cell but no pair with `kept_ticks_min` or more to its expiry. Returns false if there
   /// is none.
   bool try_store_cell(size_t bucket_index, uint64_t cell, int32_t kept_ticks_min = 0);
-  /// Stores `cell` in `target`, if that holds `expected`.
-  bool try_replace_cell(std::atomic<uint64_t>& target, uint64_t expected, uint64_t cell) const;
   void insert_cell(size_t home_index, uint64_t cell);
 
   KeyedHash hash_;
   bool has_pairs_only_;
-  std::atomic<bool> has_second_writer_ = true;
   HugeArray<Bucket> buckets_;
   std::array<std::atomic<uint32_t>, kTimeoutClassCount> horizons_{};
   /// Rises between the copy of a cell to its other bucket and its removal, so that a reader can repeat its look-up.
   std::atomic<uint64_t> move_count_ = 0;
+  std::mutex update_mutex_;  ///< Serializes apply_updates. A sweep may run beside it, by compare-and-swap.
   size_t sweep_index_ = 0;
   Offload offload_;
 };

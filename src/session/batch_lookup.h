@@ -9,6 +9,7 @@
 
 #include "base/branchless.h"
 #include "session/hashed_key.h"
+#include "session/key_filter.h"
 #include "session/slot_array.h"
 
 namespace seawall {
@@ -21,8 +22,9 @@ class BatchLookup {
   static constexpr size_t kKeyCountMax = 256;
 
   // NOLINTNEXTLINE(*-member-init): the arrays are written before they are read
-  BatchLookup(const SlotArray& slots, const LowPortIndex& low_ports, std::span<const HashedKey> keys)
-      : slots_(slots), low_ports_(low_ports), keys_(keys) {}
+  BatchLookup(const SlotArray& slots, const LowPortIndex& low_ports, std::span<const HashedKey> keys,
+              const KeyFilter* key_filter = nullptr)
+      : slots_(slots), low_ports_(low_ports), key_filter_(key_filter), keys_(keys) {}
 
   /// Calls `visitor(index, match)` for each key that has a slot, in no particular order.
   template <typename Visitor>
@@ -37,6 +39,7 @@ class BatchLookup {
                       static_cast<uint32_t>(key.address_word >> 32), index++};
       pending_end += to_opaque_count(low_ports_.may_contain(key.low_port_cell));
     }
+    if (key_filter_ != nullptr) pending_end = apply_key_filter(pending_end);
     const auto probe_count = static_cast<size_t>(pending_end - probes_.data());
 #pragma GCC unroll 4
     for (const Probe& probe : std::span(probes_.data(), std::min(probe_count, kPrefetchDistance)))
@@ -77,6 +80,24 @@ class BatchLookup {
     uint32_t tag;  ///< The upper half of the key's address word.
     uint32_t index;
   };
+
+  /// Keeps the probes whose keys may have a slot, and returns their end.
+  [[gnu::noinline]] Probe* apply_key_filter(Probe* pending_end) {
+    const Slot* const first_slot = slots_.get_slots(0).data();
+    const auto* const cells = key_filter_->get_cells();
+    const HashedKey* const keys = keys_.data();
+    const auto locate_cell = [=](const Probe& probe) {
+      return &cells[static_cast<size_t>(probe.slots - first_slot) / SlotArray::kSlotsPerBucket];
+    };
+    for (const Probe& probe : std::span(probes_.data(), pending_end)) prefetch_memory(locate_cell(probe));
+    Probe* kept_end = probes_.data();
+    for (const Probe probe : std::span(probes_.data(), pending_end)) {
+      const KeyFilter::Bits bits = KeyFilter::get_bits(keys[probe.index].hash);
+      *kept_end = probe;
+      kept_end += to_opaque_count((locate_cell(probe)->load(std::memory_order_relaxed) & bits) == bits);
+    }
+    return kept_end;
+  }
 
   /// Returns a bit for each slot of the probe's bucket that has its tag. The vector loads race with the writer, but
   /// each aligned tag is read whole, and callers load a matching slot again atomically.
@@ -146,6 +167,7 @@ class BatchLookup {
 
   const SlotArray& slots_;
   const LowPortIndex& low_ports_;
+  const KeyFilter* key_filter_;
   std::span<const HashedKey> keys_;
   std::array<Probe, kKeyCountMax> probes_;
   std::array<Probe, kKeyCountMax + 1> candidates_;

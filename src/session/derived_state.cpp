@@ -12,7 +12,7 @@ namespace {
 using Implementation = SessionTable::Implementation;
 
 /// Covers the encoding, and the meaning of everything in it.
-constexpr uint64_t kFormatVersion = 1;
+constexpr uint64_t kFormatVersion = 2;
 constexpr size_t kTaskCount = 16;
 
 /// Memory bounds this. Four prefetched streams read it 1.6 times as fast as XXH3 does.
@@ -52,8 +52,9 @@ uint64_t compute_memory_checksum(const Implementation& table, size_t ipv6_count,
 
 /// Names everything but the memory on which a DerivedState depends.
 uint64_t compute_format_id(const Implementation& table, const ExpiryClock& clock) {
-  return table.hash(std::array<uint64_t, 4>{kFormatVersion, table.hash(clock), table.checksums.size(),
-                                            table.options.count_servers ? 1U : 0U});
+  return table.hash(std::array<uint64_t, 5>{kFormatVersion, table.hash(clock), table.checksums.size(),
+                                            table.options.count_servers ? 1U : 0U,
+                                            table.key_filter.get_bytes().size()});
 }
 
 std::vector<SlotIndex> list_special_slots(const SlotArray& slots) {
@@ -80,6 +81,8 @@ Bytes SessionTable::encode_derived_state(const ParallelRunner& run_parallel) {
   write_values(writer, allocation.free_indexes);
   write_values(writer, list_special_slots(table.slots));
   writer.write(uint64_t{table.scan_partition_index});
+  encoded.reserve(encoded.size() + table.key_filter.get_bytes().size() + sizeof(uint64_t));
+  writer.write_raw(table.key_filter.get_bytes());
   writer.write(table.hash.hash_bytes(encoded));
   return encoded;
 }
@@ -98,9 +101,13 @@ std::optional<DerivedState> decode_derived_state(const Implementation& table, co
   const auto ipv6_count = reader.read<uint32_t>();
   if (reader.read<uint64_t>() != compute_memory_checksum(table, ipv6_count, run_parallel)) return std::nullopt;
   // A braced list is evaluated from left to right.
-  return DerivedState{read_values<uint64_t>(reader),  LiveDigest::decode(reader),
-                      ServerCounter::decode(reader),  {ipv6_count, read_values<uint32_t>(reader)},
-                      read_values<SlotIndex>(reader), reader.read<uint64_t>()};
+  return DerivedState{read_values<uint64_t>(reader),
+                      LiveDigest::decode(reader),
+                      ServerCounter::decode(reader),
+                      {ipv6_count, read_values<uint32_t>(reader)},
+                      read_values<SlotIndex>(reader),
+                      reader.read<uint64_t>(),
+                      reader.read_raw(table.key_filter.get_bytes().size())};
 }
 
 }  // namespace seawall

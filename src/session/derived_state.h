@@ -14,6 +14,8 @@ struct DerivedState {
   SlotArray::Ipv6Allocation ipv6_allocation;
   std::vector<SlotIndex> special_slot_indexes;  ///< See is_special.
   uint64_t scan_partition_index = 0;
+  /// Refers to the encoded state. It is empty after a scan, which fills the table's KeyFilter itself.
+  ByteView key_filter_bytes;
 
   /// Returns true for an entry that has a local flag, or that LowPortIndex counts.
   static bool is_special(SlotState state) {

@@ -31,8 +31,8 @@ class LiveDigest {
   void remove(uint64_t key_hash, SlotState state) { accumulate(state, -compute_digest_term(key_hash, state), -1U); }
   /// A timeout of hours has a ring of megabytes.
   void prefetch_sum(SlotState state) const {
-    const std::vector<Sum>& sums = rings_[state.get_timeout_class()].sums;
-    if (!sums.empty()) prefetch_memory(&sums[state.get_ticks_after({}) & (sums.size() - 1)]);
+    const TickRing& ring = rings_[state.get_timeout_class()];
+    if (ring.size != 0) prefetch_memory(&ring.sums[state.get_ticks_after({}) & (ring.size - 1)]);
   }
   /// Subtracts what `clock` expires. A horizon may move backwards only while the digest is empty.
   void set_horizons(const ExpiryClock& clock);
@@ -48,15 +48,16 @@ class LiveDigest {
   struct TickRing {
     Tick horizon;
     std::vector<Sum> sums;
+    uint32_t size = static_cast<uint32_t>(sums.size());  ///< The vector's own size needs a division.
 
-    Sum& at(Tick tick) { return sums[tick.value & (sums.size() - 1)]; }
+    Sum& at(Tick tick) { return sums[tick.value & (size - 1)]; }
     void grow(size_t size_min);
   };
 
   [[gnu::always_inline]] void accumulate(SlotState state, uint64_t term, uint32_t count) {
     TickRing& ring = rings_[state.get_timeout_class()];
     const int32_t distance = state.get_ticks_after(ring.horizon);
-    if (static_cast<size_t>(distance) > ring.sums.size()) [[unlikely]]
+    if (static_cast<uint32_t>(distance) > ring.size) [[unlikely]]
       ring.grow(distance);
 #pragma GCC unroll 2
     for (Sum* sum : {&ring.at(ring.horizon + distance), &total_}) {

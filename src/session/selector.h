@@ -3,7 +3,7 @@
 #include <optional>
 #include <string_view>
 
-#include "session/key.h"
+#include "session/service_selector.h"
 
 namespace seawall {
 
@@ -38,10 +38,17 @@ struct SessionSelector {
   EndpointSelector remote;
   EndpointSelector server;
   std::optional<Transport> transport;
+  std::optional<ServiceSelector> services;  ///< Narrows `server`.
+
+  void select_services(ServiceSelector selector) {
+    server = {selector.items.front().address, selector.items.back().address};
+    services = std::move(selector);
+  }
 
   bool matches(const SessionKey& key) const {
     return remote.matches(key.remote, key.remote_port) && server.matches(key.server, key.server_port) &&
-           transport.value_or(key.transport) == key.transport;
+           transport.value_or(key.transport) == key.transport &&
+           (!services || services->matches(key.server, key.transport, key.server_port));
   }
 };
 

@@ -32,10 +32,11 @@ struct SlotState {
     return key.server_port | uint64_t{key.remote_port} << 16 | (key.transport == Transport::kTcp ? kTcp : 0) |
            (key.is_ipv4() ? 0 : kIpv6);
   }
-  static uint64_t pack_tick(Tick tick) { return uint64_t{tick.value} << kTickShift; }
+  static constexpr uint64_t pack_proof(ProofLevel proof) { return uint64_t{static_cast<uint8_t>(proof)} << 34; }
+  static constexpr uint64_t pack_tick(Tick tick) { return uint64_t{tick.value} << kTickShift; }
   static SlotState pack(const SessionEntry& entry) {
-    return {pack_key(entry.key) | uint64_t{static_cast<uint8_t>(entry.value.proof)} << 34 |
-            uint64_t{entry.value.timeout_class} << 36 | pack_tick(entry.value.active_until)};
+    return {pack_key(entry.key) | pack_proof(entry.value.proof) | uint64_t{entry.value.timeout_class} << 36 |
+            pack_tick(entry.value.active_until)};
   }
 
   bool has(uint64_t flag) const { return (bits & flag) != 0; }

@@ -134,15 +134,39 @@ class SlotArray {
     }
     return empty_slots == 0 ? nullptr : &bucket[std::countr_zero(empty_slots)];
   }
+  /// Returns an empty slot of the home bucket of `key`, if that bucket alone shows that the key is absent. Its branches
+  /// are predictable only while most keys are absent.
+  [[gnu::always_inline]] Slot* find_home_slot(size_t home_index, const PackedEntry& key, uint64_t key_hash) const {
+    auto& bucket = get_slots(home_index);
+    if (has_overflow(home_index)) return nullptr;
+    Slot* empty_slot = nullptr;
+#pragma GCC unroll 4
+    for (size_t index = kSlotsPerBucket; index-- > 0;) {
+      const uint64_t word = bucket[index].addresses.load(std::memory_order_relaxed);
+      if (key.is_ipv6() ? word >> 32 == static_cast<uint32_t>(key_hash) : word == key.addresses[0]) [[unlikely]]
+        return nullptr;
+      const uint64_t bits = bucket[index].state.load(std::memory_order_relaxed);
+      asm("test %[mask], %[bits]; cmovz %[slot], %[result]"
+          : [result] "+r"(empty_slot)
+          : [mask] "r"(uint64_t{3} << 34), [bits] "r"(bits), [slot] "r"(&bucket[index])
+          : "cc");
+    }
+    return empty_slot;
+  }
   /// Stores `entry`, whose key must be absent, in the empty `slot`.
   [[gnu::always_inline]] void occupy(Slot& slot, const PackedEntry& entry, uint64_t key_hash) {
     const size_t bucket_index = get_bucket_index(slot);
     for (size_t index = get_home_index(key_hash); index != bucket_index; index = get_next_index(index)) {
       add_overflow(index);
     }
+    occupy_home_slot(slot, entry, key_hash);
+  }
+  /// The same for a slot of the key's home bucket.
+  [[gnu::always_inline]] void occupy_home_slot(Slot& slot, const PackedEntry& entry, uint64_t key_hash) {
     const uint64_t word = entry.is_ipv6() ? key_hash << 32 | store_ipv6_addresses(entry.addresses) : entry.addresses[0];
+    const uint64_t bits = entry.state.bits | (slot.load_state().bits & SlotState::kOverflow);
     slot.addresses.store(word, std::memory_order_release);
-    slot.state.store(entry.state.bits | (slot.load_state().bits & SlotState::kOverflow), std::memory_order_release);
+    slot.state.store(bits, std::memory_order_release);
   }
   /// Empties `slot` unless a reader has set its dirty bit since `state` was loaded.
   bool try_vacate(Slot& slot, SlotState state, uint64_t key_hash);

@@ -59,6 +59,8 @@ SessionTable::~SessionTable() = default;
 
 ExpiryClock SessionTable::get_clock() const { return implementation_->load_clock(); }
 
+uint64_t SessionTable::get_generation() const { return implementation_->generation; }
+
 void SessionTable::set_clock(const ExpiryClock& clock) {
   Implementation& table = *implementation_;
   for (size_t index = 0; index < kTimeoutClassCount && table.has_replicated_entries; ++index) {
@@ -70,7 +72,10 @@ void SessionTable::set_clock(const ExpiryClock& clock) {
 
 size_t SessionTable::get_partition_count() const { return implementation_->checksums.size(); }
 
-void SessionTable::prefault_memory() const { implementation_->slots.prefault_memory(); }
+void SessionTable::prefault_memory() const {
+  implementation_->slots.prefault_memory();
+  implementation_->key_filter.prefault_memory();
+}
 
 void SessionTable::reserve_ipv6_records() { implementation_->slots.reserve_ipv6_records(); }
 

@@ -38,6 +38,8 @@ struct ObserverMode {
   /// but are not dated: they refresh a live session, and restore none that the cluster has expired.
   uint8_t outdated_classes = 0;
   static_assert(kTimeoutClassCount <= 8);
+  /// Most keys have no session, so a look-up in the KeyFilter first saves time. It changes no result.
+  bool expects_misses = false;
   /// Dates the hits of `mark_all`. The packets arrived before it, however long a pause delays their look-up.
   HitSecond second = 1;
 };
@@ -109,6 +111,8 @@ struct TableOptions {
   HashKey hash_key{};
   /// Maintains get_server_counts(), which only a node that can become primary needs.
   bool count_servers = false;
+  /// Maintains the KeyFilter for ObserverMode::expects_misses.
+  bool has_key_filter = true;
   /// An upper limit: small tables use fewer. A partition of this size takes about 0.1 ms to encode or scan.
   size_t slots_per_partition = 16384;
   /// Optional; updated on every merged entry.
@@ -147,7 +151,12 @@ class SessionTable {
   const KeyedHash& get_key_hash() const;
   /// Looks up a live or dirty entry without counting as traffic.
   std::optional<StoredSession> find(const SessionKey& key) const;
+  /// Returns the SlotState of `key`, which is empty if it has no slot.
+  uint64_t find_state_bits(const HashedKey& key) const;
   ExpiryClock get_clock() const;
+  /// Rises after a live, strong entry has been removed or has lost that standing, and before a new clock for that
+  /// change is published. Expiry does not count.
+  uint64_t get_generation() const;
   /// Partitions depend on max_sessions, so an index has meaning only for the table that it came from. An entry
   /// never moves while it is live or dirty.
   size_t get_partition_count() const;

@@ -13,6 +13,8 @@ struct Shard {
   ServerCounter server_counter;
   std::vector<uint32_t> ipv6_indexes;
   std::vector<SlotIndex> special_slot_indexes;
+  /// The keys whose home bucket is in another partition. Another thread may be writing their cells of the KeyFilter.
+  std::vector<uint64_t> displaced_key_hashes;
   /// The weight of the buckets that the entries have passed, minus that of the overflow counts. All shards' sum is 0.
   uint64_t overflow_difference = 0;
   bool has_wrong_overflow_flag = false;
@@ -39,8 +41,13 @@ uint64_t scan_partition(const Implementation& table, size_t partition_index, con
   table.visit_entries(partition_index, [&](Slot& slot, const PackedEntry& entry) {
     const uint64_t key_hash = entry.hash_key(table.hash);
     checksum += compute_digest_term(key_hash, entry.state);
-    shard.overflow_difference +=
-        compute_path_weight(table.slots.get_home_index(key_hash), table.slots.get_bucket_index(slot));
+    const size_t home_index = table.slots.get_home_index(key_hash);
+    shard.overflow_difference += compute_path_weight(home_index, table.slots.get_bucket_index(slot));
+    if (home_index >> table.partition_shift == partition_index) [[likely]] {
+      table.key_filter.add_key(home_index, key_hash);
+    } else {
+      shard.displaced_key_hashes.push_back(key_hash);
+    }
     if (entry.state.is_live(clock)) shard.digest.add(key_hash, entry.state);
     if (table.options.count_servers) shard.server_counter.add(entry, 1);
     if (entry.is_ipv6()) shard.ipv6_indexes.push_back(table.slots.get_ipv6_index(slot));
@@ -80,7 +87,7 @@ SlotArray::Ipv6Allocation find_ipv6_allocation(const std::vector<Shard>& shards)
   return allocation;
 }
 
-/// Returns no value if the overflow counts do not match the slots.
+/// Also fills the KeyFilter. Returns no value if the overflow counts do not match the slots.
 std::optional<DerivedState> scan_table(const Implementation& table, const ExpiryClock& clock,
                                        const ParallelRunner& run_parallel) {
   std::vector<Shard> shards(kShardCount);
@@ -103,6 +110,8 @@ std::optional<DerivedState> scan_table(const Implementation& table, const Expiry
     state.digest.merge(shard.digest);
     state.server_counter.merge(shard.server_counter);
     std::ranges::copy(shard.special_slot_indexes, std::back_inserter(state.special_slot_indexes));
+    for (const uint64_t hash : shard.displaced_key_hashes)
+      table.key_filter.add_key(table.slots.get_home_index(hash), hash);
   }
   if (overflow_difference != 0 || std::ranges::any_of(shards, &Shard::has_wrong_overflow_flag)) return std::nullopt;
   state.ipv6_allocation = find_ipv6_allocation(shards);
@@ -121,9 +130,11 @@ bool SessionTable::adopt_memory(const ExpiryClock& clock, std::optional<uint64_t
   if (!state || state->digest.get_total().digest != expected_digest) state = scan_table(table, clock, run_parallel);
   if (!state || (expected_digest && state->digest.get_total().digest != *expected_digest)) {
     table.slots.restore_ipv6_allocation({});
+    table.key_filter.clear();
     return false;
   }
 
+  if (!state->key_filter_bytes.empty()) table.key_filter.restore_bytes(state->key_filter_bytes);
   table.publish_clock(clock);
   table.checksums = std::move(state->checksums);
   table.digest = std::move(state->digest);

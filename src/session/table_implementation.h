@@ -9,6 +9,7 @@
 #include "session/digest.h"
 #include "session/dirty_bitmap.h"
 #include "session/hit_dates.h"
+#include "session/key_filter.h"
 #include "session/low_port_index.h"
 #include "session/server_counter.h"
 #include "session/slot_array.h"
@@ -71,14 +72,26 @@ class SessionTable::Implementation {
 
   /// Stores `entry`, whose key must be absent. The digest is the caller's to update.
   [[gnu::always_inline]] Slot& insert(const PackedEntry& entry, uint64_t key_hash) {
-    Slot* slot = slots.find_empty_slot(slots.get_home_index(key_hash));
+    const size_t home_index = slots.get_home_index(key_hash);
+    Slot* slot = slots.find_empty_slot(home_index);
     if (slot == nullptr) slot = &find_free_slot(key_hash);
-    low_ports.add_entry(LowPortIndex::get_cell(entry));
+    index_entry(home_index, entry, key_hash);
     slots.occupy(*slot, entry, key_hash);
-    get_checksum(*slot) += compute_digest_term(key_hash, entry.state);
     if (entry.state.has(SlotState::kLocalOnly)) ++get_local_count(*slot);
-    if (options.count_servers || options.listener != nullptr) announce_entry(PackedEntry(entry));
+    count_entry(slots.get_bucket_index(*slot), entry, key_hash);
     return *slot;
+  }
+  /// Lets look-ups reach a new entry. It precedes the publication of the slot.
+  [[gnu::always_inline]] void index_entry(size_t home_index, const PackedEntry& entry, uint64_t key_hash) {
+    low_ports.add_entry(LowPortIndex::get_cell(entry));
+    key_filter.add_key(home_index, key_hash);
+  }
+  /// Recomputes a bucket's bits of the KeyFilter from the slots.
+  void refresh_key_filter(size_t home_index) const;
+  /// Adds a new entry to the checksum of its partition and to the counts of its server, and tells the listener.
+  [[gnu::always_inline]] void count_entry(size_t bucket_index, const PackedEntry& entry, uint64_t key_hash) {
+    checksums[bucket_index >> partition_shift] += compute_digest_term(key_hash, entry.state);
+    if (options.count_servers || options.listener != nullptr) announce_entry(PackedEntry(entry));
   }
   /// Returns the first empty or reclaimable slot from the home bucket on, or throws TableFullError.
   Slot& find_free_slot(uint64_t key_hash);
@@ -119,10 +132,12 @@ class SessionTable::Implementation {
   const unsigned partition_shift;
   /// The tick, then the horizons. Readers may mix two successive clocks, which is as if they had read earlier.
   std::array<std::atomic<uint32_t>, 1 + kTimeoutClassCount> published_clock{};
+  std::atomic<uint64_t> generation = 0;
   SlotArray slots;
   DirtyBitmap dirty_buckets;
   HitDates hit_dates;
   LowPortIndex low_ports;
+  KeyFilter key_filter{options.has_key_filter ? slots.get_bucket_count() : 0};
 
   // The writer's own.
   alignas(64) ExpiryClock clock;

@@ -68,6 +68,7 @@ void SessionTable::clear(const ExpiryClock& clock) {
   Implementation& table = *implementation_;
   if (std::ranges::any_of(table.checksums, [](uint64_t checksum) { return checksum != 0; })) {
     table.slots.clear();
+    table.key_filter.clear();
     if (table.options.address_index != nullptr) table.options.address_index->end_sessions(clock);
   }
   table.low_ports.clear();
@@ -76,6 +77,7 @@ void SessionTable::clear(const ExpiryClock& clock) {
   table.server_counter = {};
   table.digest = {};
   table.has_replicated_entries = false;
+  ++table.generation;
   table.publish_clock(clock);
 }
 
@@ -132,6 +134,7 @@ bool SessionTable::encode_verified_partition(size_t partition_index, Bytes& outp
 bool SessionTable::Implementation::compare_checksum(size_t partition_index, uint64_t checksum, size_t local_count) {
   if (checksum == checksums[partition_index] && local_count == local_counts[partition_index]) return true;
   repair_partition(partition_index);
+  ++generation;
   return false;
 }
 
@@ -156,9 +159,12 @@ bool SessionTable::scan_next_partition() {
   size_t local_count = 0;
   table.expired_slots.clear();
   table.visit_entries(partition_index, [&](Slot& slot, const PackedEntry& entry) {
-    checksum += compute_digest_term(entry.hash_key(table.hash), entry.state);
+    const uint64_t key_hash = entry.hash_key(table.hash);
+    checksum += compute_digest_term(key_hash, entry.state);
     local_count += static_cast<size_t>(entry.state.has(SlotState::kLocalOnly));
     if (!entry.state.is_live(table.clock)) table.expired_slots.push_back(&slot);
+    // This repairs a corrupted filter.
+    table.key_filter.add_key(table.slots.get_home_index(key_hash), key_hash);
   });
   if (!table.compare_checksum(partition_index, checksum, local_count)) return false;
   for (Slot* slot : table.expired_slots) {

@@ -58,6 +58,7 @@ PairLevel get_pair_level(SlotState state) {
     table.count_for_server(entry, 1);
     table.count_for_server(previous, -1);
     if (was_live) table.notify_count_observer(entry, 1);
+    if (was_live && stored.get_proof() == ProofLevel::kStrong) ++table.generation;
     if (winner.get_proof() == ProofLevel::kStrong) table.changes.record_upgraded(entry);
   } else if (!was_live) {
     table.notify_count_observer(previous, -1);
@@ -87,23 +88,19 @@ class MergeBatch {
   }
 
   [[gnu::noinline]] void flush() {
-    const size_t count = std::exchange(count_, 0);
+    size_t count = std::exchange(count_, 0);
     if (count == 0) return;
+    hash_entries(count);
+    update_end_ = updates_.data();
+    if (absent_entries_ == nullptr && is_in_memory_order(count)) count = insert_absent_entries(count);
     prefetch_home_buckets(count);
-    // The records of IPv6 addresses are in no order, even if the buckets are.
-    if (IsIpv6 || !is_in_memory_order(count)) prefetch_further_memory(count);
-    std::array<AddressIndex::Update, kCapacity> updates;  // NOLINT(*-member-init): written before it is read
-    size_t update_count = 0;
-    AddressIndex* const address_index = table_.options.address_index;
+    prefetch_further_memory(count);
     for (size_t index = 0; index < count; ++index) {
       const PackedEntry entry = get_entry(index);
       const IndexChange change = merge_entry(entry, hashes_[index]);
-      if (change == IndexChange::kNone || address_index == nullptr) continue;
-      updates[update_count++] =
-          address_index->make_update(entry.get_remote(), entry.get_server(), entry.state.get_value(table_.clock.tick),
-                                     get_pair_level(entry.state), change == IndexChange::kPairAndRemote);
+      if (change != IndexChange::kNone) append_update(entry, change);
     }
-    if (update_count > 0) address_index->record_updates(std::span(updates).first(update_count));
+    if (update_end_ != updates_.data()) table_.options.address_index->record_updates({updates_.data(), update_end_});
   }
 
  private:
@@ -120,11 +117,54 @@ class MergeBatch {
     }
   }
 
+  void hash_entries(size_t count) {
+    const KeyedHash hash = table_.hash;  // A copy, which the stores below cannot alias.
+    for (size_t index = 0; index < count; ++index) hashes_[index] = get_entry(index).hash_key(hash);
+  }
+
+  [[gnu::always_inline]] void append_update(const PackedEntry& entry, IndexChange change) {
+    const AddressIndex* const address_index = table_.options.address_index;
+    if (address_index == nullptr) return;
+    *update_end_++ =
+        address_index->make_update(entry.get_remote(), entry.get_server(), entry.state.get_value(table_.clock.tick),
+                                   get_pair_level(entry.state), change == IndexChange::kPairAndRemote);
+  }
+
+  /// Inserts the entries that are absent and fit into their home bucket, as nine tenths of a snapshot do. Moves the
+  /// others to the front, and returns their count.
+  [[gnu::noinline]] size_t insert_absent_entries(size_t count) {
+    constexpr size_t kReadAheadBucketCount = 512;
+    constexpr size_t kSumPrefetchDistance = 8;
+    SlotArray& slots = table_.slots;
+    const size_t first_index = slots.get_home_index(hashes_[0]);
+    size_t kept_count = 0;
+    for (size_t index = 0; index < count; ++index) {
+      // The processor's own prefetcher stops at every 4 KiB.
+      slots.prefetch_bucket(std::min(first_index + kReadAheadBucketCount + index, slots.get_bucket_count() - 1));
+      table_.digest.prefetch_sum({states_[std::min(index + kSumPrefetchDistance, count - 1)]});
+      const PackedEntry entry = get_entry(index);
+      const uint64_t key_hash = hashes_[index];
+      const size_t home_index = slots.get_home_index(key_hash);
+      Slot* const slot = slots.find_home_slot(home_index, entry, key_hash);
+      if (slot == nullptr || !entry.state.is_live(table_.clock)) [[unlikely]] {
+        states_[kept_count] = states_[index];
+        addresses_[kept_count] = addresses_[index];
+        hashes_[kept_count++] = key_hash;
+        continue;
+      }
+      table_.index_entry(home_index, entry, key_hash);
+      slots.occupy_home_slot(*slot, entry, key_hash);
+      table_.count_entry(home_index, entry, key_hash);
+      table_.digest.add(key_hash, entry.state);
+      append_update(entry, IndexChange::kPairAndRemote);
+    }
+    table_.has_replicated_entries = table_.has_replicated_entries || kept_count < count;
+    return kept_count;
+  }
+
   /// Prefetches have loops of their own: other instructions between them would keep their page walks from overlapping.
   void prefetch_home_buckets(size_t count) {
-    const KeyedHash hash = table_.hash;  // A copy, which the stores below cannot alias.
     for (size_t index = 0; index < count; ++index) {
-      hashes_[index] = get_entry(index).hash_key(hash);
       prefetched_[index] = &table_.slots.get_slots(table_.slots.get_home_index(hashes_[index]));
     }
     for (const void* address : std::span(prefetched_).first(count)) prefetch_memory(address);
@@ -136,7 +176,7 @@ class MergeBatch {
     return table_.slots.get_home_index(hashes_[count - 1] - hashes_[0]) < table_.buckets_per_partition;
   }
 
-  /// Prefetches the IPv6 record of a likely match, or else what an overflow from the home bucket touches.
+  /// Prefetches the IPv6 record of a likely match, or else what an insert touches beside the home bucket.
   void prefetch_further_memory(size_t count) {
     const SlotArray& slots = table_.slots;
     size_t address_count = 0;
@@ -151,6 +191,8 @@ class MergeBatch {
       const auto is_absent = static_cast<size_t>(candidates == 0);
       const auto is_full = static_cast<size_t>(!bucket.back().load_state().is_empty());
       const auto has_overflow = static_cast<size_t>(slots.has_overflow(home_index));
+      prefetched_[address_count] = table_.key_filter.locate_cell(home_index);
+      address_count += is_absent;
       prefetched_[address_count] = &bucket + 1;
       address_count += is_absent & (is_full | has_overflow);
       prefetched_[address_count] = slots.locate_overflow_count(home_index);
@@ -184,7 +226,9 @@ class MergeBatch {
   std::array<uint64_t, kCapacity> states_;
   std::array<std::array<uint64_t, kAddressWordCount>, kCapacity> addresses_;
   std::array<uint64_t, kCapacity> hashes_;
-  std::array<const void*, 2 * kCapacity> prefetched_;
+  std::array<const void*, 3 * kCapacity> prefetched_;
+  std::array<AddressIndex::Update, kCapacity> updates_;
+  AddressIndex::Update* update_end_ = nullptr;
 };
 
 /// Merges the results of `count` calls of `get_next_entry`.

@@ -80,7 +80,8 @@ void SessionTable::observe_hashed(std::span<const HashedKey> keys, ObserverMode 
   };
   std::array<DirtyMatch, kHashedKeyCountMax> dirty_matches;  // NOLINT(*-member-init): written before it is read
   size_t dirty_count = 0;
-  BatchLookup(table.slots, table.low_ports, keys)
+  BatchLookup(table.slots, table.low_ports, keys,
+              mode.expects_misses && table.key_filter.is_enabled() ? &table.key_filter : nullptr)
       .find_keys([&](size_t index, SlotArray::Match match) __attribute__((always_inline)) {
         const SlotState state = match.state;
         if (!Implementation::is_covered(state, clock, margin_ticks)) [[unlikely]] {
@@ -116,6 +117,10 @@ std::optional<StoredSession> SessionTable::find(const SessionKey& key) const {
   const ExpiryClock clock = implementation_->load_clock();
   if (!Implementation::is_visible(state, clock)) return std::nullopt;
   return Implementation::to_stored_session(PackedEntry::pack(key, state), clock);
+}
+
+uint64_t SessionTable::find_state_bits(const HashedKey& key) const {
+  return implementation_->slots.find(key.to_packed_entry(), key.hash).state.bits;
 }
 
 void SessionTable::read_partition(size_t partition_index, std::vector<StoredSession>& output) const {

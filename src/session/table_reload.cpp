@@ -53,6 +53,7 @@ void SessionTable::reset_for_reload(const ExpiryClock& clock, bool restarts_time
   if (table.options.address_index != nullptr) table.options.address_index->end_sessions(clock);
   table.digest = {};
   table.has_replicated_entries = false;
+  ++table.generation;
   table.publish_clock(clock);
 }
 

@@ -13,17 +13,35 @@ constexpr size_t kVisibleCountMin = 128;
 constexpr size_t kLivePercentMax = 96;
 /// At max_sessions, fewer than one insert in a million probes this many buckets.
 constexpr size_t kLongProbeCount = 32;
+constexpr size_t kRefreshedBucketCountMax = 4;
 
 }  // namespace
 
 bool SessionTable::Implementation::try_reclaim(Slot& slot, const PackedEntry& entry, uint64_t key_hash) {
   if (entry.state.has(SlotState::kDirty) || !slots.try_vacate(slot, entry.state, key_hash)) return false;
   low_ports.remove_entry(LowPortIndex::get_cell(entry));
+  refresh_key_filter(slots.get_home_index(key_hash));
   get_checksum(slot) -= compute_digest_term(key_hash, entry.state);
   if (entry.state.has(SlotState::kLocalOnly)) --get_local_count(slot);
   count_for_server(entry, -1);
   changes.record_removed(entry);
   return true;
+}
+
+void SessionTable::Implementation::refresh_key_filter(size_t home_index) const {
+  if (!key_filter.is_enabled()) return;
+  KeyFilter::Bits bits = 0;
+  size_t index = home_index;
+  // A long chain keeps the bits of removed keys, which costs only time.
+  for (size_t probe_count = 0; probe_count < kRefreshedBucketCountMax; ++probe_count) {
+    for (const Slot& slot : slots.get_slots(index)) {
+      if (slot.load_state().is_empty()) continue;
+      const uint64_t key_hash = slots.read(slot).hash_key(hash);
+      if (slots.get_home_index(key_hash) == home_index) bits |= KeyFilter::get_bits(key_hash);
+    }
+    if (!slots.has_overflow(index)) return key_filter.store_bits(home_index, bits);
+    index = slots.get_next_index(index);
+  }
 }
 
 Slot& SessionTable::Implementation::find_free_slot(uint64_t key_hash) {

@@ -25,6 +25,7 @@ struct Context {
   Instant now;
   const rules::RuleSet* rules = nullptr;  ///< Null while the node runs no rule set.
   NodeSet other_filters;
+  NodeSet remote_filters;  ///< Those of them that are at other sites.
   NodeSet other_trackers;
   NodeSet used_filters = ~NodeSet();  ///< Those that routers may be using.
   NodeSet usable_trackers;
@@ -32,8 +33,9 @@ struct Context {
   uint32_t usable_tracker_count = 1;
   uint32_t remote_tracker_count = 0;  ///< Those of them that are at other sites.
   bool is_serving = false;            ///< False while the node is starting or draining.
+  bool is_ready_and_used = false;     ///< The other filters count this one when they divide a budget.
   /// A worker uses over an eighth of a core. Routers spread the load evenly, so those of the other filters probably do
-  /// too.
+  /// too. It is also set beside over 16 other filters.
   bool has_busy_worker = false;
   /// Messages to one target arrive in order, or are lost.
   std::function<void(NodeId target, const EncodedMessage& message)> send_encoded;

@@ -98,6 +98,39 @@ ProbeReply decode_probe_reply(ByteReader& reader) {
   return {key, {payload.begin(), payload.end()}, age_milliseconds};
 }
 
+void encode_amounts(Instant time, const std::vector<BudgetAmount>& amounts, ByteWriter& writer) {
+  writer.write(time.time_since_epoch().count());
+  for (const auto& [server, port, transport, bucket_index, microseconds] : amounts) {
+    writer.write(server);
+    writer.write(port);
+    writer.write(std::array{static_cast<uint8_t>(transport), bucket_index});
+    writer.write(microseconds);
+  }
+}
+
+void encode_body(const BudgetRequest& request, ByteWriter& writer) {
+  encode_amounts(request.send_time, request.debts, writer);
+}
+
+void encode_body(const BudgetGrant& grant, ByteWriter& writer) {
+  encode_amounts(grant.request_time, grant.amounts, writer);
+}
+
+template <typename BudgetMessage>
+BudgetMessage decode_amounts(ByteReader& reader) {
+  const Instant time(Duration(reader.read<Duration::rep>()));
+  std::vector<BudgetAmount> amounts;
+  while (reader.get_remaining_size() > 0) {
+    const BudgetAmount& amount = amounts.emplace_back(BudgetAmount{reader.read<Address>(), reader.read<uint16_t>(),
+                                                                   Transport{reader.read<uint8_t>()},
+                                                                   reader.read<uint8_t>(), reader.read<uint32_t>()});
+    if (amount.transport != Transport::kUdp && amount.transport != Transport::kTcp) {
+      throw DecodeError("the transport {} of a budget is unknown", static_cast<int>(amount.transport));
+    }
+  }
+  return {time, std::move(amounts)};
+}
+
 SessionKey decode_key(unsigned flags, ByteReader& reader) {
   const auto read_address = [&] {
     return (flags & kIpv4Flag) != 0 ? Address::from_ipv4(reader.read<uint32_t>()) : reader.read<Address>();
@@ -176,6 +209,10 @@ Message decode_body(uint8_t type, ByteReader& reader) {
       while (reader.get_remaining_size() > 0) report.notices.push_back(decode_source_notice(reader));
       return report;
     }
+    case 10:
+      return decode_amounts<BudgetRequest>(reader);
+    case 11:
+      return decode_amounts<BudgetGrant>(reader);
     default:
       throw DecodeError("the soft-state message type {} is unknown", type);
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "packet/fragment.h"
 #include "session/hint.h"
 #include "session/query_probe.h"
@@ -129,9 +130,37 @@ struct SourceReport {
   bool operator==(const SourceReport&) const = default;
 };
 
+/// An amount of one admission budget.
+struct BudgetAmount {
+  Address server;
+  uint16_t port = 0;  ///< Any port of the service.
+  Transport transport = Transport::kUdp;
+  uint8_t bucket_index = 0;  ///< Selects one of the service's, the server's or the site's budgets.
+  uint32_t microseconds = 0;
+
+  bool operator==(const BudgetAmount&) const = default;
+};
+
+/// Asks a filter at another site for the tokens that it does not use. The amounts are the debts of the sender's shares.
+struct BudgetRequest {
+  Instant send_time;
+  std::vector<BudgetAmount> debts;
+
+  bool operator==(const BudgetRequest&) const = default;
+};
+
+/// Answers a BudgetRequest. The amounts are times of the whole rate, which the sender has charged to its own shares.
+struct BudgetGrant {
+  Instant request_time;
+  std::vector<BudgetAmount> amounts;
+
+  bool operator==(const BudgetGrant&) const = default;
+};
+
 /// The index of an alternative is its type on the wire.
-using Message = std::variant<HintList, RouteChange, RouteChangeReply, LimitUsageReport, FlowUsageReport, FragmentReport,
-                             ReplacementQuery, ReplacementOffer, ProbeReplyList, SourceReport>;
+using Message =
+    std::variant<HintList, RouteChange, RouteChangeReply, LimitUsageReport, FlowUsageReport, FragmentReport,
+                 ReplacementQuery, ReplacementOffer, ProbeReplyList, SourceReport, BudgetRequest, BudgetGrant>;
 
 Bytes encode_message(const Message& message);
 /// Throws DecodeError on malformed input or an unknown type.

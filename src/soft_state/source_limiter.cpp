@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/prefetch.h"
 #include "rules/lookup/rule_set.h"
 #include "rules/lookup/source_limits.h"
 
@@ -26,6 +27,7 @@ constexpr Duration kConnectionCheckInterval = 2s;
 constexpr Duration kSessionDelayMax = 10s;
 constexpr size_t kChecksPerCallMax = 1024;
 constexpr size_t kNoticesPerReportMax = 1024;
+constexpr size_t kGroupSize = 32;
 
 /// Returns null if the port is closed.
 const rules::CompiledService* find_open_service(const SessionKey& flow, const Context& context) {
@@ -62,18 +64,41 @@ NodeId SourceLimiter::find_owner(const SessionKey& source, const Context& contex
   return best.second;
 }
 
-void SourceLimiter::route_notice(const SourceNotice& notice, const Context& context) {
-  const rules::CompiledService* service = find_open_service(notice.key, context);
-  if (service == nullptr) return;
-  const NodeId owner = find_owner(rules::make_source_key(notice.key, *service), context);
-  if (owner == local_id_) return add_notice(notice, *service, context);
-  owner_notices_[owner].push_back(notice);
-  if (rules::has_tight_source_limit(*service)) owner_send_time_ = context.now;
+void SourceLimiter::route_notices(std::span<const SourceNotice> notices, const Context& context) {
+  process_notices(notices, /*are_owned=*/false, context);
 }
 
 void SourceLimiter::handle_report(const SourceReport& report, const Context& context) {
-  for (const SourceNotice& notice : report.notices) {
-    if (const auto* service = find_open_service(notice.key, context)) add_notice(notice, *service, context);
+  process_notices(report.notices, /*are_owned=*/true, context);
+}
+
+// A notice has about four cache misses. Each pass over a group lets those of one kind overlap.
+void SourceLimiter::process_notices(std::span<const SourceNotice> notices, bool are_owned, const Context& context) {
+  const KeyedHash& hash = table_.get_key_hash();
+  std::array<const rules::CompiledService*, kGroupSize> services{};
+  while (!notices.empty()) {
+    const auto group = notices.first(std::min(notices.size(), kGroupSize));
+    notices = notices.subspan(group.size());
+    for (size_t index = 0; index < group.size(); ++index) {
+      services[index] = find_open_service(group[index].key, context);
+    }
+    for (size_t index = 0; index < group.size(); ++index) {
+      if (services[index] == nullptr) continue;
+      const SessionKey source = rules::make_source_key(group[index].key, *services[index]);
+      if (const NodeId owner = are_owned ? local_id_ : find_owner(source, context); owner != local_id_) {
+        owner_notices_[owner].push_back(group[index]);
+        if (rules::has_tight_source_limit(*services[index])) owner_send_time_ = context.now;
+        services[index] = nullptr;
+        continue;
+      }
+      prefetch_memory(&recent_flows_[hash_session_key(hash, group[index].key) % recent_flows_.size()]);
+      const RateLine& line = rates_[reduce_to_range(hash_session_key(hash, source), rates_.size())];
+      prefetch_memory(&line.front());
+      prefetch_memory(&line.back());
+    }
+    for (size_t index = 0; index < group.size(); ++index) {
+      if (services[index] != nullptr) add_notice(group[index], *services[index], context);
+    }
   }
 }
 
@@ -85,6 +110,7 @@ void SourceLimiter::add_notice(const SourceNotice& notice, const rules::Compiled
     charge_rate(notice.key, service, context.now);
   }
   if (rules::limits_source_connections(*service.limits)) count_connection(notice, service, context.now);
+  if (refusals_.empty()) return;
   const auto refusal = refusals_.find(rules::make_source_key(notice.key, service));
   if (refusal != refusals_.end()) update_refusal(refusal->first, refusal->second, context);
 }

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <span>
 
 #include "base/huge_array.h"
 #include "session/table.h"
@@ -32,8 +33,8 @@ class SourceLimiter {
     recent_flows_.prefault();
   }
 
-  /// Takes a notice of this tracker's workers.
-  void route_notice(const SourceNotice& notice, const Context& context);
+  /// Takes notices of this tracker's workers.
+  void route_notices(std::span<const SourceNotice> notices, const Context& context);
   void handle_report(const SourceReport& report, const Context& context);
   /// Sends the notices for other owners and for the filters.
   void send_reports(const Context& context);
@@ -52,6 +53,8 @@ class SourceLimiter {
 
     double get_credit(Instant now) const;
   };
+
+  using RateLine = std::array<Rate, 4>;
 
   /// A source that is refused, or was blocked recently.
   struct Refusal {
@@ -74,6 +77,8 @@ class SourceLimiter {
   };
 
   NodeId find_owner(const SessionKey& source, const Context& context) const;
+  /// Counts the notices that this tracker owns, which are all if `are_owned`, and queues the others for their owners.
+  void process_notices(std::span<const SourceNotice> notices, bool are_owned, const Context& context);
   void add_notice(const SourceNotice& notice, const rules::CompiledService& service, const Context& context);
   Rate& find_rate(const SessionKey& source, Instant now);
   void charge_rate(const SessionKey& flow, const rules::CompiledService& service, Instant now);
@@ -88,7 +93,7 @@ class SourceLimiter {
 
   NodeId local_id_;
   const SessionTable& table_;
-  HugeArray<std::array<Rate, 4>> rates_{65'536};
+  HugeArray<RateLine> rates_{65'536};
   /// Hashes. A flow is reported again while its profile delays its session.
   HugeArray<uint64_t> recent_flows_{65'536};
   absl::flat_hash_map<SessionKey, Refusal> refusals_;

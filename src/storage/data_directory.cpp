@@ -40,14 +40,26 @@ bool DataDirectory::read_file(const std::string& name, FileKind kind,
 
 void DataDirectory::replace_file(const std::string& name, FileKind kind,
                                  std::initializer_list<ByteView> records) const {
-  Bytes content;
-  RecordEncoder encoder(kind, cluster_id_, content);
-  for (const ByteView record : records) encoder.encode_record(record, content);
-
+  constexpr size_t kCopiedSizeMax = size_t{256} << 10;
   const std::string partial_name = name + std::string(kPartialSuffix);
   file_system_.remove_file(partial_name);
   try {
-    file_system_.append_to_file(partial_name, 0, content);
+    uint64_t file_size = 0;
+    const auto append_data = [&](ByteView data) {
+      file_system_.append_to_file(partial_name, std::exchange(file_size, file_size + data.size()), data);
+    };
+    Bytes pending;
+    RecordEncoder encoder(kind, cluster_id_, pending);
+    for (const ByteView record : records) {
+      if (record.size() <= kCopiedSizeMax) {
+        encoder.encode_record(record, pending);
+        continue;
+      }
+      encoder.encode_record_header(record, pending);
+      append_data(std::exchange(pending, {}));
+      append_data(record);
+    }
+    append_data(pending);
     file_system_.sync_file(partial_name);
     file_system_.rename_file(partial_name, name);
   } catch (const Error&) {

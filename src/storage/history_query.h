@@ -44,7 +44,7 @@ class HistoryQuery {
 
   /// Selects the sessions that overlap [since, until].
   HistoryQuery(SessionSelector selector, WallTime since, WallTime until)
-      : selector_(selector), since_(since), until_(until) {}
+      : selector_(std::move(selector)), since_(since), until_(until) {}
 
   /// Narrows the selection to `keys`. Call it before the first block.
   void select_keys(absl::flat_hash_set<SessionKey> keys) { selected_keys_ = std::move(keys); }

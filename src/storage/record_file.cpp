@@ -38,11 +38,16 @@ RecordEncoder::RecordEncoder(FileKind kind, uint64_t cluster_id, Bytes& output) 
 }
 
 void RecordEncoder::encode_record(ByteView record, Bytes& output) {
+  encode_record_header(record, output);
+  ByteWriter(output).write_raw(record);
+}
+
+void RecordEncoder::encode_record_header(ByteView record, Bytes& output) {
   SEAWALL_ASSERT(record.size() <= kRecordSizeMax);
   checksum_ = compute_checksum(record, checksum_);
   ByteWriter writer(output);
   writer.write(checksum_);
-  writer.write_bytes(record);
+  writer.write(static_cast<uint32_t>(record.size()));
 }
 
 RecordReader::RecordReader(const FileSystem& file_system, std::string name, FileKind kind, uint64_t cluster_id)

@@ -29,6 +29,8 @@ class RecordEncoder {
   RecordEncoder(FileKind kind, uint64_t cluster_id, Bytes& output);
 
   void encode_record(ByteView record, Bytes& output);
+  /// The same without the payload, which the caller writes after `output`.
+  void encode_record_header(ByteView record, Bytes& output);
 
  private:
   uint64_t checksum_;

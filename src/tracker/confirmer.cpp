@@ -21,7 +21,7 @@ bool is_new_proved_flow(Proof proof, const FlowEvidence& evidence) {
 ConfirmerOptions ConfirmerOptions::for_worker(size_t max_sessions, size_t worker_count, const HashKey& hash_key) {
   constexpr uint32_t kTrackerAdoptionsPerSecond = 200'000;
   const size_t capacity = std::clamp<size_t>(max_sessions / 6, size_t{1} << 20U, size_t{15} << 18U) / worker_count;
-  return {capacity, static_cast<uint32_t>(kTrackerAdoptionsPerSecond / worker_count), hash_key};
+  return {capacity, static_cast<uint32_t>(kTrackerAdoptionsPerSecond / worker_count), hash_key, worker_count};
 }
 
 Confirmer::Confirmer(const ConfirmerOptions& options, const SessionTable& table, const AddressIndex& address_index,
@@ -29,6 +29,7 @@ Confirmer::Confirmer(const ConfirmerOptions& options, const SessionTable& table,
     : address_index_(address_index),
       counters_(counters),
       flows_(options.answered_capacity, options.hash_key, counters),
+      initiators_(options.worker_count, counters),
       companions_(table),
       adoption_interval_(Duration(1s) / options.adoptions_per_second) {}
 
@@ -52,7 +53,11 @@ void Confirmer::add_summaries(std::span<const FlowSummary> summaries, const rule
       ++counters_[get_proof_counter(proof)];
     }
   };
-  flows_.visit_flows(summaries, FlowTime::from_instant(now), add_summary);
+  // An overload loses handshakes, and every later packet of those flows looks up its address.
+  const auto prefetch_address = [this](const FlowSummary& summary) {
+    address_index_.prefetch(address_index_.hash_pair(summary.key.remote, summary.key.server));
+  };
+  flows_.visit_flows(summaries, FlowTime::from_instant(now), add_summary, prefetch_address);
 }
 
 inline Proof Confirmer::find_proof(const FlowSummary& summary, const FlowEvidence& evidence, Instant now) {
@@ -78,11 +83,6 @@ std::optional<Confirmation> Confirmer::confirm_flow(const FlowSummary& summary, 
 
   const bool is_observed = prefix->mode == rules::Mode::kObserve;
   if (proof == Proof::kExchange && !service.profile->exchange && !service.profile->has_strong_proof()) {
-    return std::nullopt;
-  }
-  // Filters pass some UDP to a closed ephemeral port, because it may be a reply that is faster than its hint.
-  if (proof == Proof::kExchange && !is_observed && !service.is_open && key.server_port >= kEphemeralPortMin &&
-      evidence.get_initiator() == Initiator::kRemote) {
     return std::nullopt;
   }
   if (is_observed && (proof == Proof::kExchange || (proof == Proof::kTcp && !evidence.has_tcp_handshake()))) {

@@ -28,6 +28,7 @@ struct ConfirmerOptions {
   size_t answered_capacity = 0;  ///< The cache of unanswered flows holds half as many.
   uint32_t adoptions_per_second = 0;
   HashKey hash_key{};
+  size_t worker_count = 1;
 
   /// Returns the options for one of a tracker's workers. At 25 million sessions the caches of all workers take 180 MiB,
   /// and three trackers together keep 99% of 2 million answered flows per second for 3 s.
@@ -50,8 +51,11 @@ class Confirmer {
   std::span<const ActiveFlowReport> get_active_flows() const { return active_flows_; }
   /// Holds the flows of the last add_summaries that have just proved their address.
   const SourceNoticeCollector& get_source_notices() const { return source_notices_; }
+  void set_backlog(bool has_backlog) { source_notices_.set_backlog(has_backlog); }
   /// See InitiatorDetector.
-  std::span<const SessionKey> take_requests(Instant read_time) { return initiators_.take_requests(flows_, read_time); }
+  std::span<const SessionKey> take_requests(Instant read_time, SummaryBarrier* barrier = nullptr) {
+    return initiators_.take_requests(flows_, read_time, barrier);
+  }
   std::optional<Instant> find_next_request_time() const { return initiators_.find_next_request_time(); }
   /// While `are_pending`, a flow gets no companion proof, because its address's count may be too low.
   void set_companions_pending(bool are_pending) { are_companions_pending_ = are_pending; }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <span>
 
 #include "base/huge_array.h"
@@ -29,13 +30,18 @@ class FlowCache {
   FlowEvidence* find_answered_flow(const SessionKey& key);
 
   /// Calls `visitor(summary, evidence, silence)` for each of `summaries` in order, with its flow's evidence advanced
-  /// to `now`. `silence` is the FlowTime since the flow's previous summary, or 0 for its first.
-  template <typename Visitor>
-  void visit_flows(std::span<const FlowSummary> summaries, FlowTime now, Visitor visitor) {
+  /// to `now`. `silence` is the FlowTime since the flow's previous summary, or 0 for its first. Some visits earlier, it
+  /// calls `prefetcher(summary)` if the flow has had an exchange.
+  template <typename Visitor, typename Prefetcher = std::identity>
+  void visit_flows(std::span<const FlowSummary> summaries, FlowTime now, Visitor visitor, Prefetcher prefetcher = {}) {
     while (!summaries.empty()) {
       const auto batch = summaries.first(std::min(kBatchSizeMax, summaries.size()));
       summaries = summaries.subspan(batch.size());
       assign_ways(batch, now);
+      for (size_t index = 0; index < batch.size(); ++index) {
+        const FlowEvidence* evidence = assignments_[index].previous_evidence;
+        if (evidence != nullptr && evidence->has_exchange()) static_cast<void>(prefetcher(batch[index]));
+      }
       for (size_t index = 0; index < batch.size(); ++index) {
         const Assignment& assignment = assignments_[index];
         FlowEvidence& evidence = *assignment.evidence;

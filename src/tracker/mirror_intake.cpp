@@ -6,6 +6,7 @@
 #include "packet/datagram_groups.h"
 #include "packet/parser.h"
 #include "packet/thinning_marker.h"
+#include "session/hint.h"
 #include "tracker/payload_hash.h"
 #include "tracker/token.h"
 
@@ -35,6 +36,7 @@ std::span<FlowSummary> MirrorIntake::process_datagrams(std::span<const ByteView>
                                                        ObserverMode mode, SummaryShedder* shedder) {
   SEAWALL_ASSERT(datagrams.size() <= kBatchSizeMax);
   requests_.clear();
+  fragment_senders_.clear();
   source_notices_.clear();
   probe_reply_collector_.clear();
   if (rules == nullptr) {
@@ -59,7 +61,11 @@ std::span<FlowSummary> MirrorIntake::process_datagrams(std::span<const ByteView>
     shed_candidates(*shedder);
   }
   check_prefixes(*rules);
-  return summarize_candidates(datagrams, *rules, shedder);
+  find_services(*rules, shedder != nullptr || checks_tcp_handshakes_);
+  std::span<FlowSummary> summaries = summarize_candidates(datagrams, *rules, shedder);
+  if (shedder != nullptr) summaries = summaries.first(select_summaries(summaries, *shedder));
+  counters_[Counter::kSummariesCreated] += summaries.size();
+  return summaries;
 }
 
 void MirrorIntake::parse_datagrams(std::span<const ByteView> datagrams, const rules::RuleSet& rules) {
@@ -111,7 +117,11 @@ void MirrorIntake::parse_group(std::span<const uint16_t> indexes, const ByteView
     ++counters_[result == ParseResult::kNotIp ? Counter::kUnprotectedPackets : Counter::kMalformedPackets];
     return false;
   }
-  if (packet.has_ports()) return true;
+  if (packet.has_ports()) {
+    if (const SessionKey key = make_key(packet, false); packet.fragment == Fragment::kFirst && table_.find(key))
+      fragment_senders_.push_back(key);
+    return true;
+  }
   const bool is_outbound = rules.is_protected(packet.source);
   const bool has_direction = is_outbound != rules.is_protected(packet.destination);
   ++counters_[has_direction ? get_direction_counter(is_outbound) : Counter::kUnprotectedPackets];
@@ -160,10 +170,24 @@ void MirrorIntake::select_candidates() {
       ++counters_[Counter::kUnprotectedPackets];
     } else if (prefix->mode != rules::Mode::kBypass) {
       if (packet.key.transport == Transport::kUdp) rules.prefetch_server(*prefix, packet.key.server);
-      candidates_[kept_count++] = {index, prefix};
+      candidates_[kept_count++] = {index, prefix, nullptr};
     }
   }
   candidate_count_ = kept_count;
+}
+
+[[gnu::flatten]] void MirrorIntake::find_services(const rules::RuleSet& rules, bool includes_tcp) {
+  for (Candidate& candidate : std::span(candidates_).first(candidate_count_)) {
+    const MirroredPacket& packet = packets_[candidate.index];
+    const SessionKey& key = packet.key;
+    if (key.transport == Transport::kTcp && !includes_tcp) continue;
+    candidate.service =
+        &rules.find_server(*candidate.prefix, key.server).policy->find_service(key.transport, key.server_port);
+    if (key.transport == Transport::kTcp) continue;
+    if (candidate.service->profile->companion)
+      address_index_.prefetch(address_index_.hash_pair(key.remote, key.server));
+    if (packet.is_outbound()) payload_changes_.prefetch_flow(hashed_keys_[candidate.index].hash);
+  }
 }
 
 [[gnu::flatten]] void MirrorIntake::shed_candidates(SummaryShedder& shedder) {
@@ -189,7 +213,7 @@ void MirrorIntake::sample_sessions(SummaryShedder& shedder) {
 
 [[gnu::flatten]] std::span<FlowSummary> MirrorIntake::summarize_candidates(std::span<const ByteView> datagrams,
                                                                            const rules::RuleSet& rules,
-                                                                           SummaryShedder* shedder) {
+                                                                           const SummaryShedder* shedder) {
   FlowSummary* summary = summaries_.data();
   for (const Candidate candidate : std::span(candidates_).first(candidate_count_)) {
     const MirroredPacket& packet = packets_[candidate.index];
@@ -201,17 +225,16 @@ void MirrorIntake::sample_sessions(SummaryShedder& shedder) {
     summary->has_token = summary->is_handshake = summary->is_companion = summary->is_bare_acknowledgement = false;
     summary->is_upgrade = static_cast<bool>(hits_[candidate.index]);
     const auto find_service = [&]() -> const rules::CompiledService& {
+      if (candidate.service != nullptr) return *candidate.service;
       return rules.find_server(*candidate.prefix, key.server).policy->find_service(key.transport, key.server_port);
     };
-    const uint64_t flow_hash = hashed_keys_[candidate.index].hash;
     if (key.transport == Transport::kTcp) {
-      bool is_kept = summarize_tcp(packet, *summary);
+      const bool is_kept = summarize_tcp(packet, *summary);
       if (checks_tcp_handshakes_ && !packet.is_outbound() && packet.payload_length != 0) {
         const std::optional<rules::PatternList>& patterns = find_service().profile->tcp_handshakes;
         summary->is_handshake =
             patterns && patterns->matches({packet.payload, packet.captured_payload_length}, packet.payload_length);
       }
-      if (shedder != nullptr && is_kept) is_kept = shedder->select_summary(*summary, find_service(), flow_hash);
       summary += to_opaque_count(is_kept);
       // A SYN-ACK or a RST may answer a spoofed packet. Any other segment from a closed port belongs to a connection.
       const int flags = packet.tcp_flags & (kTcpSyn | kTcpAck | kTcpRst);
@@ -223,24 +246,42 @@ void MirrorIntake::sample_sessions(SummaryShedder& shedder) {
       if (!packet.is_outbound()) continue;
       probe_reply_collector_.add_reply(key, find_service(), packet.transport_header, packet.captured_payload_length);
     } else {
-      const rules::CompiledService& service = find_service();
-      if (summarize_udp(packet, *service.profile, *summary) &&
-          (shedder == nullptr || shedder->select_summary(*summary, service, flow_hash))) {
-        hash_payload(packet, flow_hash, *service.profile, *summary++);
+      const rules::CompiledService& service = *candidate.service;
+      if (!service.is_open) [[unlikely]] {
+        if (!record_closed_port_packet(candidate)) continue;
       }
-      if (!service.is_open && packet.is_outbound()) [[unlikely]] {
-        requests_.push_back(key);
+      if (summarize_udp(packet, *service.profile, *summary)) {
+        if (shedder == nullptr) hash_payload(packet, hashed_keys_[candidate.index].hash, *service.profile, *summary);
+        ++summary;
       }
+    }
+    if (shedder != nullptr) {
+      if (summary == own_summary) continue;
+      candidates_[own_summary - summaries_.data()] = candidate;
+      shedder->prefetch_load(*own_summary, *candidate.service);
+      continue;
     }
     // The owner measures the rate of an active flow by its summaries, so the omitted packets get duplicates.
     const auto marker = find_thinning_marker(datagrams[packet.datagram_index]);
-    if (marker && marker->omitted_count != 0 && summary != own_summary && !packet.is_outbound() && shedder == nullptr)
-        [[unlikely]] {
+    if (marker && marker->omitted_count != 0 && summary != own_summary && !packet.is_outbound()) [[unlikely]] {
       summary = std::fill_n(summary, marker->omitted_count, *own_summary);
     }
   }
-  counters_[Counter::kSummariesCreated] += summary - summaries_.data();
   return {summaries_.data(), summary};
+}
+
+[[gnu::flatten]] size_t MirrorIntake::select_summaries(std::span<FlowSummary> summaries, SummaryShedder& shedder) {
+  size_t kept_count = 0;
+  for (size_t position = 0; position < summaries.size(); ++position) {
+    const Candidate& candidate = candidates_[position];
+    const uint64_t flow_hash = hashed_keys_[candidate.index].hash;
+    if (!shedder.select_summary(summaries[position], *candidate.service, flow_hash)) continue;
+    FlowSummary& summary = summaries[kept_count++] = summaries[position];
+    if (summary.key.transport == Transport::kUdp) {
+      hash_payload(packets_[candidate.index], flow_hash, *candidate.service->profile, summary);
+    }
+  }
+  return kept_count;
 }
 
 /// A RST copies its number from the packet that it answers, and a bare SYN acknowledges nothing.
@@ -270,6 +311,14 @@ void MirrorIntake::observe_both_directions(std::span<const ByteView> datagrams, 
     }
     table_.observe(std::span(keys).first(count), mode, std::span(hits_).first(count));
   }
+}
+
+[[gnu::noinline]] bool MirrorIntake::record_closed_port_packet(const Candidate& candidate) {
+  const MirroredPacket& packet = packets_[candidate.index];
+  if (packet.is_outbound()) requests_.push_back(packet.key);
+  // Filters pass some UDP to a closed ephemeral port, because it may be a reply that is faster than its hint.
+  if (packet.key.server_port < kEphemeralPortMin || candidate.prefix->mode == rules::Mode::kObserve) return true;
+  return !closed_port_flows_.record_packet(hashed_keys_[candidate.index].hash, packet.is_outbound(), now_);
 }
 
 inline bool MirrorIntake::summarize_udp(const MirroredPacket& packet, const rules::Profile& profile,

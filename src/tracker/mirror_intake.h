@@ -9,6 +9,7 @@
 #include "session/address_index.h"
 #include "session/hashed_key.h"
 #include "session/table.h"
+#include "tracker/closed_port_flow_table.h"
 #include "tracker/counters.h"
 #include "tracker/flow_summary.h"
 #include "tracker/payload_change_cache.h"
@@ -27,6 +28,8 @@ class MirrorIntake {
   MirrorIntake(SessionTable& table, const AddressIndex& address_index, Counters& counters)
       : table_(table), address_index_(address_index), counters_(counters) {}
 
+  /// Sets the time of the following batches.
+  void set_time(Instant now) { now_ = FlowTime::from_instant(now); }
   /// Processes at most kBatchSizeMax VXLAN datagrams. The result is valid until the next call. Without `rules`,
   /// sessions are still kept alive, but nothing is summarized. With a `shedder`, only the summaries that it selects are
   /// returned.
@@ -35,6 +38,8 @@ class MirrorIntake {
   /// Returns the flows of the last batch with a packet that no service sent as an answer: a server's SYN, or its packet
   /// from a closed port. For other packets, only the flow's InitiatorDetector can tell.
   std::span<const SessionKey> get_requests() const { return requests_; }
+  /// Returns the sessions that sent the first fragment of a datagram in the last batch.
+  std::span<const SessionKey> get_fragment_senders() const { return fragment_senders_; }
   ProbeReplyCollector& get_probe_reply_collector() { return probe_reply_collector_; }
   /// Holds the connections that were closed in the last batch.
   const SourceNoticeCollector& get_source_notices() const { return source_notices_; }
@@ -58,6 +63,8 @@ class MirrorIntake {
   struct Candidate {
     size_t index;                         ///< In packets_.
     const rules::CompiledPrefix* prefix;  ///< Of the server.
+    /// Set by find_services, for TCP only if the shedder or a profile needs it.
+    const rules::CompiledService* service;
   };
 
   void observe_both_directions(std::span<const ByteView> datagrams, ObserverMode mode);
@@ -73,8 +80,13 @@ class MirrorIntake {
   void shed_candidates(SummaryShedder& shedder);
   /// Keeps the candidates that have exactly one protected address, which is not bypassed.
   void check_prefixes(const rules::RuleSet& rules);
+  /// Also prefetches what the summaries of UDP packets need.
+  void find_services(const rules::RuleSet& rules, bool includes_tcp);
+  /// With `shedder`, it leaves the payload hashes unset, and the summaries' candidates at the front of candidates_.
   std::span<FlowSummary> summarize_candidates(std::span<const ByteView> datagrams, const rules::RuleSet& rules,
-                                              SummaryShedder* shedder);
+                                              const SummaryShedder* shedder);
+  /// Returns how many of `summaries` the shedder keeps, and moves those to the front with their payload hashes.
+  size_t select_summaries(std::span<FlowSummary> summaries, SummaryShedder& shedder);
 
   template <bool IsIpv4>
   [[gnu::flatten]] void parse_group(std::span<const uint16_t> indexes, const ByteView* datagrams,
@@ -84,6 +96,8 @@ class MirrorIntake {
   /// Each returns false if the packet is no evidence.
   static bool summarize_tcp(const MirroredPacket& mirrored, FlowSummary& summary);
   bool summarize_udp(const MirroredPacket& packet, const rules::Profile& profile, FlowSummary& summary);
+  /// Records a UDP packet at a closed port. Returns false for a program's answer to a remote, which is no evidence.
+  bool record_closed_port_packet(const Candidate& candidate);
   void hash_payload(const MirroredPacket& packet, uint64_t flow_hash, const rules::Profile& profile,
                     FlowSummary& summary);
 
@@ -92,6 +106,8 @@ class MirrorIntake {
   Counters& counters_;
   QuicInitialChecker quic_checker_;
   PayloadChangeCache payload_changes_;
+  ClosedPortFlowTable closed_port_flows_;
+  FlowTime now_;
   ProbeReplyCollector probe_reply_collector_;
   SourceNoticeCollector source_notices_;
   uint64_t rule_version_ = 0;
@@ -108,6 +124,7 @@ class MirrorIntake {
   std::array<Candidate, kBatchSizeMax> candidates_{};
   std::array<FlowSummary, kBatchSizeMax * (1 + thinning::kOmittedCountMax)> summaries_{};
   std::vector<SessionKey> requests_;
+  std::vector<SessionKey> fragment_senders_;
 };
 
 }  // namespace seawall::tracker

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/prefetch.h"
+
 namespace seawall::tracker {
 
 /// Computes the one bit by which a summary describes a server's payload. It flips whenever the flow's payload changes,
@@ -11,6 +13,8 @@ namespace seawall::tracker {
 /// A flow that is new to the cache starts from its hash, so a constant reply has the same bit on every worker.
 class PayloadChangeCache {
  public:
+  void prefetch_flow(uint64_t flow_hash) const { prefetch_memory(&entries_[flow_hash % kEntryCount]); }
+
   uint32_t compute_change_bit(uint64_t flow_hash, uint32_t payload_hash) {
     Entry& entry = entries_[flow_hash % kEntryCount];
     const auto flow_tag = static_cast<uint32_t>(flow_hash >> 33U);

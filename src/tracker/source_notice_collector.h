@@ -12,6 +12,9 @@ namespace seawall::tracker {
 /// Collects what one worker has seen of the flows that the limits per source count.
 class SourceNoticeCollector {
  public:
+  /// In a backlog, a service without a tight limit counts one flow of this many.
+  static constexpr size_t kBacklogSamplePeriod = 8;
+
   /// Returns whether any service needs SourceEvent::kFlowClosed.
   static bool needs_closed_flows(const rules::RuleSet& rules) {
     return std::ranges::any_of(rules.get_spec().limits,
@@ -24,9 +27,14 @@ class SourceNoticeCollector {
     const rules::CompiledService& service = policy->find_service(notice.key.transport, notice.key.server_port);
     const bool counts_connections = rules::limits_source_connections(*service.limits);
     if (!service.is_open || (notice.event == SourceEvent::kFlowClosed && !counts_connections)) return;
+    const bool is_tight = rules::has_tight_source_limit(service);
+    if (has_backlog_ && !is_tight && ++sample_index_ % kBacklogSamplePeriod != 0) return;
     notices_.push_back(notice);
-    is_urgent_ = is_urgent_ || rules::has_tight_source_limit(service);
+    is_urgent_ = is_urgent_ || is_tight;
   }
+
+  /// Counting takes a twelfth of a tracker's time in a burst of joins, which its workers then need.
+  void set_backlog(bool has_backlog) { has_backlog_ = has_backlog; }
 
   void clear() {
     notices_.clear();
@@ -39,6 +47,8 @@ class SourceNoticeCollector {
  private:
   std::vector<SourceNotice> notices_;
   bool is_urgent_ = false;
+  bool has_backlog_ = false;
+  size_t sample_index_ = 0;
 };
 
 }  // namespace seawall::tracker

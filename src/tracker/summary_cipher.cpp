@@ -91,13 +91,13 @@ void SummaryCipher::begin_sealing(size_t datagram_count) {
 }
 
 void SummaryCipher::seal_datagram(ByteView block, std::span<const uint64_t> numbers, const Endpoint& destination,
-                                  bool is_late, Tick tick) {
+                                  Kind kind, Tick tick) {
   using codec_detail::store_value;
   SEAWALL_ASSERT(block.size() + numbers.size_bytes() <= SummaryRouter::kBlockSize);
   uint8_t* const header = &sealed_bytes_[sealed_datagrams_.size() * kDatagramSizeMax];
   ++nonce_[0];
   header[0] = kFormatVersion;
-  header[1] = is_late ? 1 : 0;
+  header[1] = static_cast<uint8_t>(kind);
   std::memcpy(header + 2, nonce_.data(), kNonceSize);
   uint8_t* const body = header + kHeaderSize;
   uint8_t* end = store_value(std::ranges::copy(block, body).out, uint8_t{0});
@@ -114,7 +114,7 @@ std::span<const ByteView> SummaryCipher::seal_blocks(ByteView blocks, const Endp
   begin_sealing(blocks.size() / SummaryRouter::kBlockSize + 1);
   do {
     const ByteView block = blocks.first(std::min(SummaryRouter::kBlockSize, blocks.size()));
-    seal_datagram(block, {}, destination, is_late, tick);
+    seal_datagram(block, {}, destination, is_late ? Kind::kLate : Kind::kTimely, tick);
     blocks = blocks.subspan(block.size());
   } while (!blocks.empty());
   return sealed_datagrams_;
@@ -123,7 +123,15 @@ std::span<const ByteView> SummaryCipher::seal_blocks(ByteView blocks, const Endp
 std::span<const ByteView> SummaryCipher::seal_acknowledgements(std::span<const uint64_t> numbers,
                                                                const Endpoint& destination, Tick tick) {
   begin_sealing(1);
-  seal_datagram({}, numbers, destination, false, tick);
+  seal_datagram({}, numbers, destination, Kind::kTimely, tick);
+  return sealed_datagrams_;
+}
+
+std::span<const ByteView> SummaryCipher::seal_barrier_message(BarrierMessage message, const Endpoint& destination,
+                                                              Tick tick) {
+  begin_sealing(1);
+  const Kind kind = message.is_reply ? Kind::kBarrierReply : Kind::kBarrierRequest;
+  seal_datagram({}, {&message.round_number, 1}, destination, kind, tick);
   return sealed_datagrams_;
 }
 
@@ -157,6 +165,7 @@ SummaryCipher::OpenResult SummaryCipher::open_datagram(ByteView datagram, Tick t
 void SummaryCipher::read_envelope(ByteView datagram, ByteView padding) {
   envelope_.number = ByteReader(datagram.subspan(2)).read<uint64_t>();
   envelope_.source_hash.reset();
+  envelope_.barrier_message.reset();
   envelope_.acknowledged_numbers.clear();
   if (padding.size() < kLinkTrailerSizeMin) return;
   const auto trailer = codec_detail::load_value<LinkTrailer>(padding.last(sizeof(LinkTrailer)).data());
@@ -164,6 +173,11 @@ void SummaryCipher::read_envelope(ByteView datagram, ByteView padding) {
   if (trailer.version != kLinkTrailerVersion || size >= padding.size()) return;
   envelope_.source_hash = uint32_t{trailer.source_hash};
   ByteReader reader(padding.last(size));
+  if (const Kind kind{datagram[1]}; kind == Kind::kBarrierRequest || kind == Kind::kBarrierReply) {
+    if (trailer.acknowledgement_count != 1) return;
+    envelope_.barrier_message = {reader.read<uint64_t>(), kind == Kind::kBarrierReply};
+    return;
+  }
   for (size_t count = 0; count < trailer.acknowledgement_count; ++count) {
     envelope_.acknowledged_numbers.push_back(reader.read<uint64_t>());
   }
@@ -180,7 +194,7 @@ SummaryCipher::OpenResult SummaryCipher::check_freshness(ByteView datagram, Byte
   const auto sequence_number = nonce.read<uint32_t>();
   if (!replay_guard_.try_accept(nonce.read<uint64_t>(), sequence_number, sealed_tick, tick))
     return OpenResult::kReplayed;
-  const bool is_late = datagram[1] != 0 || tick - sealed_tick > kTimelyTickCountMax;
+  const bool is_late = Kind{datagram[1]} == Kind::kLate || tick - sealed_tick > kTimelyTickCountMax;
   return is_late ? OpenResult::kLate : OpenResult::kTimely;
 }
 

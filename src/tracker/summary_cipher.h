@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "config/secrets.h"
 #include "tracker/replay_guard.h"
+#include "tracker/summary_barrier.h"
 #include "tracker/summary_router.h"
 
 namespace seawall::tracker {
@@ -17,7 +18,7 @@ namespace seawall::tracker {
 /// Authenticates and encrypts blocks of summaries with AES-256-GCM: a forged summary would make a session, and a
 /// readable one would reveal a server's token. One thread uses an instance.
 ///
-/// A datagram is: format version (1 byte), is_late (1), nonce (12), the encrypted body, tag (16).
+/// A datagram is: format version (1 byte), Kind (1), nonce (12), the encrypted body, tag (16).
 /// The nonce is a sequence number (4) and the sender's id (8); its first 8 bytes are the datagram's number.
 /// The body is a block of summaries, a link trailer and a trailer.
 /// - The link trailer is: zero (1), acknowledged numbers (8 each), a hash of the source (4), their count (1), version
@@ -40,6 +41,7 @@ class SummaryCipher {
     uint64_t number = 0;
     std::optional<uint32_t> source_hash;  ///< Absent without a link trailer.
     std::vector<uint64_t> acknowledged_numbers;
+    std::optional<BarrierMessage> barrier_message;
   };
 
   static uint32_t hash_endpoint(const Endpoint& endpoint);
@@ -53,6 +55,8 @@ class SummaryCipher {
   /// Returns a datagram that acknowledges at most kAcknowledgementCountMax `numbers`, valid until the next call.
   std::span<const ByteView> seal_acknowledgements(std::span<const uint64_t> numbers, const Endpoint& destination,
                                                   Tick tick);
+  /// Returns a datagram that holds `message`, valid until the next call.
+  std::span<const ByteView> seal_barrier_message(BarrierMessage message, const Endpoint& destination, Tick tick);
   /// Returns the number of the last sealed datagram.
   uint64_t get_last_number() const { return nonce_[0]; }
 
@@ -74,11 +78,15 @@ class SummaryCipher {
  private:
   using Context = std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)>;
 
+  /// A barrier message has no summaries, and its round number takes the position of one acknowledged number. A receiver
+  /// of wire version 2 takes every kind but the first for kLate.
+  enum class Kind : uint8_t { kTimely, kLate, kBarrierRequest, kBarrierReply };
+
   static Context create_context(const SecretKey& key, bool encrypts);
   /// Creates the contexts again if the keys have been rotated.
   void update_contexts();
   void begin_sealing(size_t datagram_count);
-  void seal_datagram(ByteView block, std::span<const uint64_t> numbers, const Endpoint& destination, bool is_late,
+  void seal_datagram(ByteView block, std::span<const uint64_t> numbers, const Endpoint& destination, Kind kind,
                      Tick tick);
   /// `padding` is what follows the summaries of the authenticated `datagram`.
   OpenResult check_freshness(ByteView datagram, ByteView padding, Tick tick);

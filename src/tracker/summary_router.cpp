@@ -27,6 +27,7 @@ SummaryRouter::SummaryRouter(const HashKey& hash_key, const Endpoint& local_endp
 void SummaryRouter::set_trackers(const ClusterConfig& cluster, const std::bitset<kNodeCountMax>& usable_trackers,
                                  Instant now) {
   OwnerTable owners{};
+  peers_.clear();
   std::vector<uint64_t> best_scores(kOwnerSlotCount);
   // Both directions of a flow are mirrored at its server's site, so its owner is there.
   const std::string site = find_site(cluster, outboxes_.front().destination);
@@ -34,6 +35,7 @@ void SummaryRouter::set_trackers(const ClusterConfig& cluster, const std::bitset
     if (node.role != Role::kTracker || !usable_trackers[node.id] || (!site.empty() && node.site != site)) continue;
     for (size_t worker_index = 0; worker_index < node.worker_count; ++worker_index) {
       const uint16_t outbox_index = find_or_add_outbox(get_summary_endpoint(node, worker_index));
+      if (outbox_index != 0) peers_.push_back(outboxes_[outbox_index].destination);
       for (size_t slot = 0; slot < kOwnerSlotCount; ++slot) {
         const uint64_t score = hash_(uint64_t{node.id} << 32U | worker_index, slot);
         if (score < best_scores[slot]) continue;

@@ -44,6 +44,14 @@ class SummaryRouter {
   /// Call it whenever the cluster or the usable trackers change.
   void set_trackers(const ClusterConfig& cluster, const std::bitset<kNodeCountMax>& usable_trackers, Instant now);
 
+  /// Returns the other workers of the site's usable trackers.
+  const std::vector<Endpoint>& get_peers() const { return peers_; }
+
+  /// Returns whether this worker gets the flow's summaries only as its previous owner, and so not from every peer.
+  bool is_previous_owner(const SessionKey& key, Instant now) const {
+    return now < handover_end_ && owners_[hash_session_key(hash_, key) % kOwnerSlotCount] != 0;
+  }
+
   /// Puts `summaries` in the outboxes, and appends those that this worker owns to `owned`.
   void route_summaries(std::span<const FlowSummary> summaries, Instant now, std::vector<FlowSummary>& owned);
 
@@ -74,6 +82,7 @@ class SummaryRouter {
 
   KeyedHash hash_;
   std::vector<Outbox> outboxes_;
+  std::vector<Endpoint> peers_;
   OwnerTable owners_{};
   OwnerTable previous_owners_{};
   Instant handover_end_ = Instant::min();

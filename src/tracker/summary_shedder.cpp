@@ -67,20 +67,26 @@ void SummaryShedder::end_interval(Duration backlog_age, Instant now) {
   }
   if (has_shed_) last_overload_time_ = now;
   if (is_active_ && !has_found_flood_ && load_seconds_ > kTrialSeconds) {
-    is_active_ = has_found_flood_ = has_shed_ || load_max_ > 2 * kAllowancePerSecondMin * load_seconds_;
+    is_active_ = has_found_flood_ = has_shed_ || uncredited_load_max_ > 2 * kAllowancePerSecondMin * load_seconds_;
     pause_end_ = now + kPauseDuration;
   }
   is_active_ = is_active_ && now - last_overload_time_ < kActiveDuration;
   interval_start_ = now;
   initial_backlog_age_ = backlog_age;
-  kept_count_ = load_max_ = 0;
+  kept_count_ = load_max_ = uncredited_load_max_ = 0;
   has_shed_ = false;
 }
 
 [[gnu::flatten]] size_t SummaryShedder::shed_summaries(std::span<FlowSummary> summaries, const rules::RuleSet& rules) {
+  services_.resize(summaries.size());
+  for (size_t index = 0; index < summaries.size(); ++index) {
+    services_[index] = rules.find_service(summaries[index].key).service;
+    if (services_[index] != nullptr) prefetch_load(summaries[index], *services_[index]);
+  }
   size_t kept_count = 0;
-  for (const FlowSummary& summary : summaries) {
-    const rules::CompiledService* service = rules.find_service(summary.key).service;
+  for (size_t index = 0; index < summaries.size(); ++index) {
+    const FlowSummary& summary = summaries[index];
+    const rules::CompiledService* service = services_[index];
     if (service != nullptr && select_summary(summary, *service, PackedEntry::pack(summary.key).hash_key(hash_))) {
       summaries[kept_count++] = summary;
     }

@@ -39,18 +39,22 @@ class SummaryShedder {
   /// popular server do not count as a flood.
   void add_session_sample(const Address& server) { session_samples_.add_event(DecayingCounters::get_index(server)); }
 
+  /// Prefetches what select_summary reads.
+  void prefetch_load(const FlowSummary& summary, const rules::CompiledService& service) const {
+    for (const DecayingCounters::Index index : get_load_indexes(summary, service)) loads_.prefetch_count(index);
+    session_samples_.prefetch_count(DecayingCounters::get_index(summary.key.server));
+  }
+
   /// Returns whether to keep `summary`, whose payload hash need not be set. `flow_hash` is as in HashedKey.
   bool select_summary(const FlowSummary& summary, const rules::CompiledService& service, uint64_t flow_hash) {
-    // The flags tell the packets that a flood of first packets causes from those that follow in a real handshake.
-    const uint64_t code = service.get_code() << 3U | uint64_t{summary.is_outbound} << 2U |
-                          uint64_t{summary.is_handshake} << 1U | uint64_t{summary.has_token};
     const Address& server = summary.key.server;
-    const LoadIndexes load_indexes{DecayingCounters::get_index(server, code),
-                                   static_cast<DecayingCounters::Index>(hash_(server.high ^ code, server.low))};
+    const LoadIndexes load_indexes = get_load_indexes(summary, service);
     const uint32_t load = add_load(load_indexes, 1);
     load_max_ = std::max(load_max_, load);
     const uint32_t sample_count = session_samples_.get_count(DecayingCounters::get_index(server));
-    const uint32_t allowance = std::max(allowance_, std::min(sample_count * kSessionSamplePeriod, credit_max_));
+    const uint32_t credit = std::min(sample_count * kSessionSamplePeriod, credit_max_);
+    uncredited_load_max_ = std::max(uncredited_load_max_, load > credit ? load : 0);
+    const uint32_t allowance = std::max(allowance_, credit);
     if (is_selected(flow_hash, load, allowance)) {
       ++kept_count_;
       return true;
@@ -102,6 +106,14 @@ class SummaryShedder {
     uint32_t uncounted_load = 0;  ///< The packets that are not yet in loads_.
   };
 
+  LoadIndexes get_load_indexes(const FlowSummary& summary, const rules::CompiledService& service) const {
+    // The flags tell the packets that a flood of first packets causes from those that follow in a real handshake.
+    const uint64_t code = service.get_code() << 3U | uint64_t{summary.is_outbound} << 2U |
+                          uint64_t{summary.is_handshake} << 1U | uint64_t{summary.has_token};
+    const Address& server = summary.key.server;
+    return {DecayingCounters::get_index(server, code),
+            static_cast<DecayingCounters::Index>(hash_(server.high ^ code, server.low))};
+  }
   /// Returns the new load.
   uint32_t add_load(LoadIndexes indexes, uint32_t count) {
     return std::min(loads_.add_event(indexes[0], count), loads_.add_event(indexes[1], count));
@@ -138,12 +150,14 @@ class SummaryShedder {
   size_t shed_count_ = 0;
   std::array<FloodedPort, 256> flooded_ports_{};
   std::vector<uint64_t> shed_flow_hashes_;
+  std::vector<const rules::CompiledService*> services_;  ///< Parallel to the argument of shed_summaries.
   std::vector<FlowSummary> restored_summaries_;
   // Of the current control interval.
   Instant interval_start_;
   Duration initial_backlog_age_{};
   size_t kept_count_ = 0;
   uint32_t load_max_ = 0;
+  uint32_t uncredited_load_max_ = 0;  ///< Of the services whose sessions do not cover their load.
   bool has_shed_ = false;
 };
 

@@ -53,6 +53,10 @@ SummaryCipher::OpenResult SummaryTransport::open_datagram(ByteView datagram, Tic
   const auto position = links_.find(*envelope.source_hash);
   if (position == links_.end()) return result;
   Link& link = position->second;
+  if (envelope.barrier_message) {
+    if (barrier_ != nullptr) barrier_->handle_message(*envelope.barrier_message, link.destination);
+    return result;
+  }
   for (const uint64_t number : envelope.acknowledged_numbers) handle_acknowledgement(link, number, now);
   if (envelope.acknowledged_numbers.empty()) {
     if (link.received_numbers.empty()) link.acknowledgement_time = now + kAcknowledgementDelay;

@@ -44,6 +44,12 @@ class SummaryTransport {
   SummaryCipher::OpenResult open_datagram(ByteView datagram, Tick tick, Instant now,
                                           std::vector<FlowSummary>& summaries);
 
+  void send_barrier_message(BarrierMessage message, const Endpoint& destination, Tick tick) {
+    sender_(cipher_.seal_barrier_message(message, destination, tick), destination);
+  }
+  /// Makes open_datagram pass its barrier messages to `barrier`.
+  void set_barrier(SummaryBarrier& barrier) { barrier_ = &barrier; }
+
   /// Sends the acknowledgements, retransmissions and probes that are due. Gives up the blocks that were first sent
   /// before `first_send_time_min`.
   void run_timers(Tick tick, Instant now, Instant first_send_time_min);
@@ -82,6 +88,7 @@ class SummaryTransport {
   Endpoint local_endpoint_;
   Sender sender_;
   Counters& counters_;
+  SummaryBarrier* barrier_ = nullptr;
   absl::flat_hash_map<uint32_t, Link> links_;  ///< By SummaryCipher::hash_endpoint of the destination.
   Instant deadline_ = Instant::max();
   DelayHistogram delays_;

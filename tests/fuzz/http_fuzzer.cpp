@@ -25,8 +25,8 @@ void echo_request(const HttpRequest& request, HttpResponse& response) {
 class EchoServer {
  public:
   EchoServer() {
-    server_.add_route("GET", "/echo", echo_request);
-    server_.add_route("POST", "/echo", echo_request);
+    server_.add_route("GET", "/echo", Scope::kAdmin, echo_request);
+    server_.add_route("POST", "/echo", Scope::kAdmin, echo_request);
     server_.start();
   }
 

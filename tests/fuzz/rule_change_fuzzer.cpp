@@ -1,6 +1,7 @@
 // Change requests and results, change logs and CSV inventories. Whatever is accepted must leave a loadable set.
 #include "rules/changes/rule_editor.h"
 #include "rules/formats/codec.h"
+#include "rules/formats/customer_format.h"
 #include "rules/formats/inventory.h"
 #include "rules/formats/parser.h"
 #include "rules/lookup/rule_set.h"
@@ -30,6 +31,17 @@ rules::ServerEdit read_inventory(std::string_view text) {
 
 std::vector<Bytes> make_seed_inputs() {
   const Prefix source = parse_prefix("192.0.2.0/24");
+  const rules::CustomerRule rule{"name",
+                                 rules::Action::kBlock,
+                                 {source},
+                                 {parse_prefix("2001:db8::/32")},
+                                 Transport::kUdp,
+                                 {{1, 2}},
+                                 {{3, 4}},
+                                 {{5, 6}},
+                                 7,
+                                 {{8, 0xff}},
+                                 kNow + 9};
   std::vector<Bytes> seeds;
   const auto add_seed = [&](uint8_t kind, ByteView content) {
     ByteWriter(seeds.emplace_back(1, kind)).write_raw(content);
@@ -37,7 +49,11 @@ std::vector<Bytes> make_seed_inputs() {
   for (const rules::Operation& operation : std::vector<rules::Operation>{
            rules::Push{rules::encode(get_sample()), rules::ServerChoice::kMerge, true}, read_inventory(kInventory),
            rules::Block{source, "eu-2", 60}, rules::Unblock{source}, rules::SetMode{"203.0.113.10"},
-           rules::RemoveExpiredRules{}}) {
+           rules::RemoveExpiredRules{}, rules::SetCustomerRules{"eu-1", "", 1, rules::encode_customer_rules({rule})},
+           rules::CreateToken{{"panel", Bytes(rules::kTokenHashSize), kTenantScopes, "acme"}},
+           rules::ServerEdit{.added_servers = get_sample().servers,
+                             .replaced_names = {"eu-1", "eu-2"},
+                             .tenants = {{"eu-1", "acme"}}}}) {
     add_seed(0, rules::encode_request(make_request(operation)));
   }
   add_seed(1, to_byte_view(kInventory));

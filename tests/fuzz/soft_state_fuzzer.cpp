@@ -1,4 +1,5 @@
 // Messages of the soft-state channel, and a filter's use of them.
+#include "filter/admission/budget_exchange.h"
 #include "filter/fragments/fragment_exchange.h"
 #include "filter/limits/usage_exchange.h"
 #include "tests/fuzz/fuzz_target.h"
@@ -56,6 +57,21 @@ void apply_notices(const soft_state::FragmentReport& report) {
   SEAWALL_ASSERT(groups.empty());
 }
 
+/// No request may leave this filter's own flows without a token.
+void apply_budget_request(const soft_state::BudgetRequest& request) {
+  static filter::TestFilter test;
+  static filter::BudgetExchange exchange(test.state);
+  soft_state::Context context{.rules = test.context.rules, .is_ready_and_used = true};
+  context.send_encoded = [](NodeId, const soft_state::EncodedMessage&) {};
+  for (int count = 0; count < 3; ++count) {
+    context.now = test.context.now += std::chrono::milliseconds(500);
+    exchange.handle_request(1, request, context);
+  }
+  SEAWALL_ASSERT(test.is_forwarded(filter::make_udp(filter::kPlayer, 1024)));
+  exchange.handle_grant({context.now, request.debts}, context);
+  test.context.now += std::chrono::seconds(20);
+}
+
 }  // namespace
 
 std::vector<Bytes> make_seed_inputs() {
@@ -66,6 +82,8 @@ std::vector<Bytes> make_seed_inputs() {
                                                        {ipv4_key, HintKind::kActiveFlow},
                                                        {ipv6_key, HintKind::kChallengeAnswer}}}),
       soft_state::encode_message(soft_state::RouteChange{1}),
+      soft_state::encode_message(
+          soft_state::BudgetRequest{{}, {{filter::kServer, 27015, Transport::kUdp, 0, 300'000}}}),
       soft_state::encode_message(soft_state::FragmentReport{{{{{filter::kPlayer, filter::kServer, 7}, {0, 8}}},
                                                              {{{filter::kPlayer, filter::kServer, 7}, {8, 8, true}}}}}),
       soft_state::encode_message(soft_state::FlowUsageReport{7, {{1, 2, {3, 4, 5, 6}}}}),
@@ -85,6 +103,7 @@ bool test_input(ByteView input) {
   if (const auto* list = std::get_if<soft_state::HintList>(&message)) apply_hints(*list);
   if (const auto* report = std::get_if<soft_state::LimitUsageReport>(&message)) apply_usage(*report);
   if (const auto* report = std::get_if<soft_state::FragmentReport>(&message)) apply_notices(*report);
+  if (const auto* request = std::get_if<soft_state::BudgetRequest>(&message)) apply_budget_request(*request);
   return true;
 }
 

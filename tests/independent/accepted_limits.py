@@ -32,6 +32,7 @@ class AcceptedLimits:
     def __init__(self, history: History, verdict: Verdict) -> None:
         self.history, self.record, self.verdict = history, history.record, verdict
         self.nodes = self.record.filters + self.record.trackers
+        self.voters = self.record.get_voters()
         self.restarts = [fault for fault in self.record.faults if fault.kind in RESTART_KINDS]
         self.absent = {node: self.find_absent_periods(node) for node in self.nodes}
         self.cut = {frozenset(pair): self.find_cut_periods(*pair) for pair in combinations(self.nodes, 2)}
@@ -92,7 +93,7 @@ class AcceptedLimits:
         period = (item.commit_time, item.commit_time + UPSTREAM_CHANGE_TIME)
         return {
             node
-            for pair in combinations(self.record.trackers, 2)
+            for pair in combinations(self.voters, 2)
             if self.can_reach_peer(*pair, *period) and self.can_reach_peer(*pair[::-1], *period)
             for node in pair
         }
@@ -101,7 +102,7 @@ class AcceptedLimits:
         """An intact disk keeps a rule set. A tracker's keeps a session after a graceful stop or IMAGE_AGE_MAX."""
         if fault.is_warm and not item.is_rule_set:
             return True
-        if fault.disk != "intact" or not (item.is_rule_set or fault.node in self.record.trackers):
+        if fault.disk != "intact" or not (item.is_rule_set or fault.node in self.voters):
             return False
         bad_disk = self.history.find_faults(fault.node, ("full_disk", "slow_disk"))
         sync_time = IMAGE_AGE_MAX if fault.kind == "kill" and not item.is_rule_set else 0
@@ -150,10 +151,10 @@ class AcceptedLimits:
         """Two trackers failed while the session was new, or all were killed before their images had it, and the filter
         too. Or the filter has failed, and has not been ready since."""
         start, end = item.start_time, item.commit_time + PROPAGATION_BOUND
-        if sum(self.failed[node].overlaps(start, end) for node in self.record.trackers) >= 2:
+        if sum(self.failed[node].overlaps(start, end) for node in self.voters) >= 2:
             return True
         image_time = min(packet.send_end, item.commit_time + IMAGE_AGE_MAX)
-        if all(self.dead[node].overlaps(start, image_time) for node in (*self.record.trackers, packet.node)):
+        if all(self.dead[node].overlaps(start, image_time) for node in (*self.voters, packet.node)):
             return True
         was_ready = self.history.ready[packet.node].overlaps(end, packet.send_end)
         return not was_ready and self.failed[packet.node].overlaps(start, packet.send_end)
@@ -173,7 +174,7 @@ class AcceptedLimits:
     def is_every_possible_holder_dead(self, item: ReplicatedItem, time: float) -> bool:
         """Two trackers are dead at `time`, and no running node has been linked to a dead one since `item` began."""
         dead_nodes = {node for node in self.nodes if self.dead[node].covers(time, time)}
-        return len(dead_nodes & set(self.record.trackers)) >= 2 and all(
+        return len(dead_nodes & set(self.voters)) >= 2 and all(
             self.cut[frozenset(pair)].covers(item.start_time, time)
             or any(self.absent[node].covers(item.start_time, time) for node in pair)
             for pair in product(dead_nodes, set(self.nodes) - dead_nodes)

@@ -37,7 +37,7 @@ class AttackedPlayers:
         protocol, port = self.generator.choice((TCP, UDP)), self.generator.randrange(20000, 60000)
         key = FlowKey(protocol, self.create_client_address(), 443, frames.FLOODED_SERVER, port)
         index = self.traffic.add_flow(FlowKind.OUTBOUND, key)
-        self.wire.mirror_datagrams(index, [build_datagram(key, 0, is_outbound=True, flags=SYN)])
+        self.wire.mirror_datagrams(index, key, [build_datagram(key, 0, is_outbound=True, flags=SYN)])
         yield PROPAGATION_BOUND
         for node in self.wire.filters:
             self.wire.send_to_filter(PacketKind.DATA, index, node, key, flags=SYN | ACK, acknowledgement=1)

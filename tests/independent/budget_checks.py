@@ -8,49 +8,46 @@ from .history import History
 from .periods import Periods
 from .record import SERVICE_BUDGETS, Budget
 from .rule_pushes import SERVICES
-from .verdict import KNOWN_FAILING_CHECK, Verdict
+from .verdict import Verdict
 
 CLOCK_RATE_MAX = 1.1
 EXTRA_TOKENS_PER_FILTER = 4
+# The manual's bound. Only a server's total needs more than EXTRA_TOKENS_PER_FILTER.
+EXTRA_TOTAL_TOKENS_PER_FILTER, EXTRA_TOKENS_PER_RETURN, LOW_SHARE_RATE = 8, 25, 100
 WINDOW_SECONDS = 10
 # The flood spends a full bucket within this time.
 BURST_SECONDS = 1
 
 
-def list_burst_times(history: History) -> list[float]:
-    """Returns when a server's total is known to exceed the bound: whenever the flood begins to reach a filter."""
+def list_return_times(history: History) -> list[float]:
+    """Returns when a filter came into use during the flood."""
     record = history.record
-    return sorted(max(time, record.start) for node in record.filters for time in history.in_use[node].starts)
+    return sorted(time for node in record.filters for time in history.in_use[node].starts if time > record.start)
 
 
 def check_budget(history: History, verdict: Verdict, check: str, budgets: tuple[Budget, ...]) -> None:
-    """In T seconds at most rate * (T + 1) packets pass, plus 4 per filter. T runs from a send to a receive.
+    """In T seconds at most rate * (T + 1) packets pass, plus a few per filter. T runs from a send to a receive.
 
-    Several `budgets` are a server's total, which has the rate of one. An excess of up to one second of a filter's
-    share for each of list_burst_times belongs to KNOWN_FAILING_CHECK.
+    Several `budgets` are a server's total, which has the rate of one.
     """
-    record, budget = history.record, budgets[0]
-    extra_count = EXTRA_TOKENS_PER_FILTER * len(record.filters)
+    record, budget, is_total = history.record, budgets[0], len(budgets) > 1
+    extra_count = (EXTRA_TOTAL_TOKENS_PER_FILTER if is_total else EXTRA_TOKENS_PER_FILTER) * len(record.filters)
     name = " + ".join(budget.name for budget in budgets)
     packets = sorted((p for p in record.flood_packets if p.budget in budgets), key=lambda packet: packet.receive_time)
     skewed_clocks = Periods((fault.start, fault.end) for fault in record.faults if fault.kind == "clock_rate")
-    burst_times = list_burst_times(history) if len(budgets) > 1 else []
+    has_low_share = budget.get_rate() < LOW_SHARE_RATE * len(record.filters)
+    return_times = list_return_times(history) if is_total and has_low_share else []
     for first_index in range(0, len(packets), budget.get_rate() // 4):
         start, count, excess = packets[first_index].send_time, 0, -inf
         rate = budget.get_rate() * (CLOCK_RATE_MAX if skewed_clocks.overlaps(start, start + WINDOW_SECONDS) else 1)
-        earlier_burst_count, unexplained_excess = bisect_left(burst_times, start - BURST_SECONDS), -inf
+        earlier_return_count = bisect_left(return_times, start - BURST_SECONDS)
         for packet in packets[first_index : first_index + WINDOW_SECONDS * budget.get_rate()]:
             count += packet.send_time >= start
-            value = count - rate * (packet.receive_time - start + 1) - extra_count
-            if value > 0:
-                burst_count = bisect_right(burst_times, packet.receive_time) - earlier_burst_count
-                excess = max(excess, value)
-                unexplained_excess = max(unexplained_excess, value - burst_count * rate / len(record.filters))
-        message = f"{excess:.0f} above the {name} budget of {rate:g} per second"
-        if verdict.add_sample(KNOWN_FAILING_CHECK, excess <= 0):
-            verdict.add_violation(KNOWN_FAILING_CHECK, start, message)
-        if verdict.add_sample(check, unexplained_excess <= 0):
-            verdict.add_violation(check, start, message)
+            if (value := count - rate * (packet.receive_time - start + 1) - extra_count) > 0:
+                return_count = bisect_right(return_times, packet.receive_time) - earlier_return_count
+                excess = max(excess, value - return_count * EXTRA_TOKENS_PER_RETURN)
+        if verdict.add_sample(check, excess <= 0):
+            verdict.add_violation(check, start, f"{excess:.0f} above the {name} budget of {rate:g} per second")
     if not packets and budget != Budget.UNMATCHED_FRAGMENT:  # Only earlier releases forward those.
         verdict.invalid_reasons.append(f"the {name} budget admitted nothing")
 

@@ -11,13 +11,17 @@ from .record import FlowKind, PacketKind, Record
 from .route_checks import check_routes
 from .rule_checks import RuleChecker
 from .session_checks import SessionChecker
-from .verdict import CHECKS, Verdict
+from .site_checks import SiteChecker
+from .source_limits import check_bots
+from .tenant_checks import TenantChecker
+from .verdict import Verdict, list_checks
 
 # These have samples only in certain episodes.
 OPTIONAL_CHECKS = (
     "p1-establishment-resumes p1-needs-two-trackers p1-drain-loses-nothing p1-ready-despite-other-fault "
     "p2-rejoin-complete p4-no-eviction p1-join-despite-full-disk p1-stops-keep-service p2-foreign-node-unused "
-    "p4-budget-without-quorum p4-delayed-join-completes p1-join-despite-tracker-failure p1-join-despite-dead-mirror"
+    "p4-budget-without-quorum p4-delayed-join-completes p1-join-despite-tracker-failure p1-join-despite-dead-mirror "
+    "sites-failure-keeps-session sites-joins-resume sites-cut-off-withdraws sites-cut-off-forwards sources-bot-refused"
 ).split()
 
 
@@ -82,15 +86,15 @@ def check_record(record: Record) -> Verdict:
     limits = AcceptedLimits(history, verdict)
     SessionChecker(limits).check_flows()
     JoinChecker(limits).check_joins()
+    SiteChecker(limits).check_episodes()
     check_continuous_players(limits)
     check_active_players(limits)
     check_outbound_flows(limits)
-    rule_checker = RuleChecker(limits)
-    rule_checker.check_rollbacks()
-    rule_checker.check_activation()
-    rule_checker.check_contents()
-    rule_checker.check_current_rules()
-    rule_checker.check_completion()
+    if record.tenants:
+        TenantChecker(limits, record.tenants).check_tenants()
+        check_bots(history, verdict)
+    else:
+        RuleChecker(limits).check_pushes()
     check_packets(limits)
     check_flood(history, verdict)
     check_fault_effects(history, verdict)
@@ -106,7 +110,7 @@ def check_record(record: Record) -> Verdict:
     duration = record.end - record.start
     verdict.notes["flood_packets_per_second"] = round(record.flood_sent_count / duration)
     verdict.notes["imported_sessions_per_second"] = round(record.churn_session_count / duration)
-    for check in CHECKS:
+    for check in list_checks(record):
         if not verdict.sample_counts[check] and check not in OPTIONAL_CHECKS:
             verdict.invalid_reasons.append(f"{check} has no samples")
     if record.recorder_drop_count:

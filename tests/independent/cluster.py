@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import socket
 import ssl
 import subprocess
 import time
@@ -16,6 +17,7 @@ from typing import Any
 from .frames import Endpoint
 from .record import Status
 
+SENDER_COUNT = 16
 STATUS_KEYS = "state table_version table_digest session_count rule_version is_verified under_pressure".split()
 
 
@@ -36,6 +38,7 @@ def create_tls_context(certificate: str) -> ssl.SSLContext:
 class Node:
     name: str
     role: str
+    site: str  # Empty in a cluster without sites.
     peer_endpoint: Endpoint
     packet_endpoint: Endpoint
     admin_endpoint: Endpoint
@@ -49,14 +52,31 @@ class Cluster:
         config = tomllib.loads((directory / "cluster.toml").read_text())
         self.max_sessions: int = config["max_sessions"]
         self.next_hop = parse_endpoint(config["next_hop"])
-        self.router_endpoint = parse_endpoint(config["router"][0]["bfd_address"])
+        # The first router of each site.
+        self.router_endpoints = {t.get("site", ""): parse_endpoint(t["bfd_address"]) for t in config["router"][::-1]}
+        self.sites = sorted(self.router_endpoints)
         self.nodes: dict[str, Node] = {}
         for table in config["node"]:
             keys = "peer packet admin bfd_ready bfd_usable".split()
             endpoints = (parse_endpoint(table[f"{key}_address"]) for key in keys)
-            self.nodes[table["name"]] = Node(table["name"], table["role"], *endpoints)
+            self.nodes[table["name"]] = Node(table["name"], table["role"], table.get("site", ""), *endpoints)
         self.filters = [node.name for node in self.nodes.values() if node.role == "filter"]
         self.trackers = [node.name for node in self.nodes.values() if node.role == "tracker"]
+        self.voters = [table["name"] for table in config["node"] if table.get("voter")]
+
+    def get_server_site(self, server: bytes) -> str:
+        """Returns the site at which the traffic of the address `server` is mirrored."""
+        return self.sites[server[-1] % len(self.sites)]
+
+    def open_senders(self) -> dict[str, list[socket.socket]]:
+        """Returns, by node, sockets at the address of its router. Different source ports reach different workers."""
+        senders: dict[str, list[socket.socket]] = {}
+        for site, (host, _) in self.router_endpoints.items():
+            sockets = [socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in range(SENDER_COUNT)]
+            for sender in sockets:
+                sender.bind((host, 0))
+            senders |= {node.name: sockets for node in self.nodes.values() if node.site == site}
+        return senders
 
     def read_secret(self, file_name: str) -> str:
         """Reads the file for each request, because a rotation replaces it."""
@@ -67,9 +87,9 @@ class Cluster:
         return subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=timeout)
 
     def open_request(
-        self, name: str, path: str, body: str | None, timeout: float, token: str | None = None
+        self, name: str, path: str, body: str | None, timeout: float, token: str | None = None, method: str = ""
     ) -> http.client.HTTPResponse:
-        """Sends a POST of `body`, or a GET if `body` is None."""
+        """The default `method` is POST, or GET if `body` is None."""
         host, port = self.nodes[name].admin_endpoint
         if ip_address(host).is_loopback:
             connection = http.client.HTTPConnection(host, port, timeout=timeout)
@@ -77,15 +97,15 @@ class Cluster:
             context = create_tls_context(self.read_secret("admin-certificate.pem"))
             connection = http.client.HTTPSConnection(host, port, timeout=timeout, context=context)
         headers = {"Authorization": f"Bearer {token or self.read_secret('admin.token')}"}
-        connection.request("GET" if body is None else "POST", path, body, headers)
+        connection.request(method or ("GET" if body is None else "POST"), path, body, headers)
         return connection.getresponse()
 
     def send_request(
-        self, name: str, path: str, body: str | None, timeout: float, token: str | None = None
+        self, name: str, path: str, body: str | None, timeout: float, token: str | None = None, method: str = ""
     ) -> tuple[int, str]:
         """Returns the HTTP status and the body of the reply. The status is 0 without a reply."""
         try:
-            with self.open_request(name, path, body, timeout, token) as response:
+            with self.open_request(name, path, body, timeout, token, method) as response:
                 return response.status, response.read().decode()
         except (OSError, http.client.HTTPException) as error:
             return 0, str(error)

@@ -1,7 +1,6 @@
 """A spoofed flood that exceeds each budget of the attacked servers, and has packets that nothing allows."""
 
 import random
-import socket
 import struct
 import time
 from dataclasses import replace
@@ -9,6 +8,7 @@ from math import ceil
 from multiprocessing.synchronize import Event
 
 from . import frames
+from .cluster import SENDER_COUNT
 from .frames import ICMP, TCP, UDP, FlowKey, build_datagram, build_ip_datagram
 from .record import Budget
 from .router import Router
@@ -16,6 +16,7 @@ from .session_files import get_imported_key
 
 # A flood packet's tag is this bit, its Budget from BUDGET_SHIFT on, and its send time in microseconds.
 FLOOD_BIT, BUDGET_SHIFT = 1 << 63, 56
+SITE_FLOOD_SECONDS = 7
 FRAGMENT_SESSION = get_imported_key(0)
 TCP_FLAGS = {Budget.OUT_OF_STATE: frames.ACK, Budget.SYN_ACK: frames.SYN | frames.ACK}
 TARGETS = (
@@ -75,29 +76,37 @@ def build_flood_datagram(budget: Budget, key: FlowKey, sequence: int) -> bytes:
     return build_datagram(key, tag, flags=flags, sequence=sequence, payload=payload)
 
 
+def select_flooded_filters(router: Router) -> list[str]:
+    """Returns the filters in use: those of each site in turn for SITE_FLOOD_SECONDS, and then all."""
+    cluster, filters = router.cluster, router.get_nodes_in_use(router.cluster.filters)
+    site = [*cluster.sites, None][int(time.monotonic() / SITE_FLOOD_SECONDS) % (len(cluster.sites) + 1)]
+    return [name for name in filters if cluster.nodes[name].site == site] or filters
+
+
 def send_flood(router: Router, budgets: list[Budget], packets_per_second: int, seed: int, stop: Event) -> int:
     """Returns the number of packets sent. One in four also goes to a tracker."""
     cluster, generator = router.cluster, random.Random(f"flood {seed}")
-    senders = [socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in range(16)]
+    senders = cluster.open_senders()
     targets = [target for target in TARGETS + EXTRA_TARGETS if target[0] in budgets]
     batch_size = ceil(packets_per_second // 250 * len(targets) / len(TARGETS))
     sent_count, deadline = 0, time.monotonic()
     while not stop.wait(max(0, deadline - time.monotonic())):
         deadline = max(deadline, time.monotonic() - 0.02) + 0.004
-        filters, trackers = router.get_nodes_in_use(cluster.filters), router.get_nodes_in_use(cluster.trackers)
+        filters, trackers_by_site = select_flooded_filters(router), router.get_trackers_in_use()
         for _ in range(batch_size if filters else 0):
             sent_count += 1
             budget, server, protocol, port = generator.choice(targets)
             client = (0x0A000000 + sent_count * 7919 % 2**24).to_bytes(4)
             key = FlowKey(protocol, client, generator.randrange(1024, 65536), server, port)
-            is_fragmented, sender = budget == Budget.FRAGMENT, generator.choice(senders)
+            is_fragmented, sender_index = budget == Budget.FRAGMENT, generator.randrange(SENDER_COUNT)
             datagrams = (
                 build_fragments(key, sent_count) if is_fragmented else [build_flood_datagram(budget, key, sent_count)]
             )
-            filter_endpoint = cluster.nodes[generator.choice(filters)].packet_endpoint
+            node, trackers = generator.choice(filters), trackers_by_site[cluster.get_server_site(server)]
             for datagram in datagrams:
-                sender.sendto(datagram, filter_endpoint)
+                senders[node][sender_index].sendto(datagram, cluster.nodes[node].packet_endpoint)
             # A second copy of a generic UDP packet, 1 s after this one, would be a documented exchange.
             if trackers and sent_count % 4 == 0 and port != frames.GENERIC_PORT + 1:
-                sender.sendto(datagrams[-1], cluster.nodes[generator.choice(trackers)].packet_endpoint)
+                node = generator.choice(trackers)
+                senders[node][sender_index].sendto(datagrams[-1], cluster.nodes[node].packet_endpoint)
     return sent_count

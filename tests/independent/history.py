@@ -29,7 +29,7 @@ class History:
         self.in_use: dict[str, Periods] = {}
         self.ready: dict[str, Periods] = {}
         self.usable: dict[str, Periods] = {}
-        for group in (record.filters, record.trackers):
+        for group in (record.filters, *record.group_by_site(record.trackers)):
             self.replay_health(group)
         self.packets_by_kind: dict[PacketKind, list[Packet]] = defaultdict(list)
         self.packets_by_flow: dict[int, list[Packet]] = defaultdict(list)
@@ -42,6 +42,7 @@ class History:
         self.restarted = {node: self.find_faults(node, RESTART_KINDS) for node in nodes}
         self.dead_mirrors = {node: self.find_faults(node, ("dead_mirror",)) for node in record.trackers}
         self.episodes = Periods((episode.start, episode.end) for episode in record.episodes)
+        self.site_failures = Periods((e.start, e.end) for e in record.episodes if e.failed_site)
         self.converging = {node: self.find_converging_periods(node) for node in record.filters}
         self.simple_episodes = [episode for episode in record.episodes if self.is_simple(episode)]
         self.single_failures = [
@@ -50,7 +51,7 @@ class History:
             for fault in self.get_faults(episode)
             if fault.kind in NODE_FAILURE_KINDS
         ]
-        kills = [f for f in record.faults if f.kind == "kill" and f.node in record.trackers]
+        kills = [f for f in record.faults if f.kind == "kill" and f.node in record.get_voters()]
         self.without_quorum = Periods(
             (max(f.start + f.margin for f in pair), min(f.end - f.margin for f in pair))
             for pair in combinations(kills, 2)
@@ -135,6 +136,12 @@ class History:
     def is_routed(self, packet: Packet) -> bool:
         """Returns whether a router that follows BFD without delay would have sent `packet` to its node."""
         return self.in_use[packet.node].covers(packet.send_start, packet.send_end)
+
+    def is_routed_by_own_site(self, packet: Packet) -> bool:
+        """Returns whether a backup announcement can have attracted `packet` to a usable filter of a withdrawn site."""
+        sites, period = self.record.sites, (packet.send_start, packet.send_end)
+        neighbours = (node for node in self.record.filters if sites.get(node) == sites.get(packet.node))
+        return self.usable[packet.node].covers(*period) and not any(self.ready[n].overlaps(*period) for n in neighbours)
 
     def is_sent_during_drain(self, packet: Packet) -> bool:
         return self.converging[packet.node].covers(packet.send_start, packet.send_end)

@@ -10,29 +10,56 @@ from .record import (
     JOINING_KINDS,
     PROPAGATION_BOUND,
     SERVER_SESSION_LIMIT,
+    Budget,
+    Connection,
     Flow,
     FlowKind,
     Packet,
     PacketKind,
 )
+from .site_checks import SITE_RESUME_BOUND
 
 RESUME_BOUND = 0.5
 # A tracker withdraws after 1 s without mirrored packets in which the others confirm flows. This allows a second try.
 MIRROR_SILENCE_BOUND = 2
+# Linux repeats a challenged SYN after 10 ms.
+KERNEL_REACTION_BOUND = 0.1
+# A late connection lasts about nine times as long as another, so at this fraction the relay is late half of the time.
+LATE_RELAY_FRACTION_MAX = 0.1
+# Below this share per filter, the manual lets an answered SYN of an address above its allowance need a retry.
+ANSWER_SHARE_RATE_MIN = 50
+# Of that address's challenged connections. A short run has under ten, so one refusal is always within the bound.
+REFUSED_ANSWER_FRACTION_MAX = 0.1
+
+
+def is_delayed_by_recorder(connection: Connection) -> bool:
+    """Returns whether the filters replied to each SYN correctly and in time, but the kernel got a reply too late."""
+    time_limit = CONNECT_TIMEOUT - KERNEL_REACTION_BOUND
+    filter_delay = connection.challenge_time - connection.syn_times[0]
+    if answered_syn_times := [time for time in connection.syn_times if time > connection.answer_time]:
+        filter_delay += connection.admission_time - answered_syn_times[0]
+    return filter_delay < time_limit and connection.delivery_time > connection.start + time_limit
+
+
+def is_answered_syn_refused(connection: Connection) -> bool:
+    """Returns whether the client repeated its SYN after answering the challenge, and no filter forwarded it."""
+    has_answered_syn = connection.syn_times[-1] > connection.answer_time
+    return has_answered_syn and connection.admission_time == inf and not connection.is_connected
 
 
 class JoinChecker:
     def __init__(self, limits: AcceptedLimits) -> None:
         self.history = history = limits.history
         self.record, self.verdict, self.evaluate_packet = history.record, limits.verdict, limits.evaluate_packet
+        self.resume_bound = bound = SITE_RESUME_BOUND if self.record.sites else RESUME_BOUND
         tracker_faults = [fault for fault in history.single_failures if fault.node in self.record.trackers]
         self.tracker_failure_times = [history.get_failure_time(fault) for fault in tracker_faults]
         self.resumed = Periods(
-            (start + RESUME_BOUND, fault.end - fault.margin)
+            (start + bound, fault.end - fault.margin)
             for start, fault in zip(self.tracker_failure_times, tracker_faults, strict=True)
         )
         self.full_disks = Periods((f.start, f.end) for f in self.record.faults if f.kind == "full_disk")
-        self.failing_over = Periods((time - RESUME_BOUND, time + RESUME_BOUND) for time in self.tracker_failure_times)
+        self.failing_over = Periods((time - bound, time + bound) for time in self.tracker_failure_times)
         self.other_episodes = Periods(
             (episode.start, episode.end)
             for episode in self.record.episodes
@@ -51,10 +78,10 @@ class JoinChecker:
             return "p1-join-despite-full-disk" if self.full_disks.covers(start, end) else "p1-join-deadline", end
         if self.silent_mirrors.covers(start, end):
             return "p1-join-despite-dead-mirror", end
-        # A router with slow BFD still mirrors to the failed tracker after RESUME_BOUND.
-        if self.resumed.covers(start, end) and (is_mirrored or self.record.bfd_detection_time < RESUME_BOUND):
+        # A router with slow BFD still mirrors to the failed tracker after `resume_bound`.
+        if self.resumed.covers(start, end) and (is_mirrored or self.record.bfd_detection_time < self.resume_bound):
             return "p1-establishment-resumes", end
-        end += RESUME_BOUND - PROPAGATION_BOUND
+        end += self.resume_bound - PROPAGATION_BOUND
         if is_mirrored and self.failing_over.covers(start, start) and not self.other_episodes.overlaps(start, end):
             return "p1-join-despite-tracker-failure", end
         return None
@@ -83,9 +110,9 @@ class JoinChecker:
     def check_admissions(self) -> None:
         """No player exceeds a budget, so every filter in use admits every handshake, during any fault."""
         for packet in filter(self.history.is_routed, self.history.packets_by_kind[PacketKind.HANDSHAKE]):
-            is_beside_flood = self.record.flows[packet.subject].kind == FlowKind.BESIDE_FLOOD
-            check = "p4-join-beside-flood" if is_beside_flood else "p4-refusal-needs-pressure"
-            self.evaluate_packet(check, packet.receive_count > 0, packet, "not admitted")
+            if (kind := self.record.flows[packet.subject].kind) != FlowKind.BOT:
+                check = "p4-join-beside-flood" if kind == FlowKind.BESIDE_FLOOD else "p4-refusal-needs-pressure"
+                self.evaluate_packet(check, packet.receive_count > 0, packet, "not admitted")
 
     def check_two_replicas(self, flow: Flow, packets: list[Packet]) -> None:
         for packet in packets:
@@ -104,7 +131,7 @@ class JoinChecker:
             if packet.kind == PacketKind.PROBE
         ]
         resume_time = min((probe.send_start for probe in probes if probe.receive_count), default=inf)
-        late_count = sum(fault_time + RESUME_BOUND < probe.send_start < resume_time for probe in probes)
+        late_count = sum(fault_time + self.resume_bound < probe.send_start < resume_time for probe in probes)
         notes = self.verdict.notes
         notes["establishment_pause_seconds_max"] = max(
             notes["establishment_pause_seconds_max"], resume_time - fault_time
@@ -114,13 +141,44 @@ class JoinChecker:
             self.verdict.add_violation("p1-establishment-resumes", fault_time, message)
 
     def check_challenges(self) -> None:
+        late_count = 0
+        low_share_connections = []
+        has_low_share = Budget.TCP_FLOWS.get_rate() < ANSWER_SHARE_RATE_MIN * len(self.record.filters)
         for connection in self.record.connections:
-            start, end = connection.start, connection.end
-            if connection.is_challenged and end < self.record.end and self.history.is_undisturbed(start, end):
-                if self.verdict.add_sample("p4-challenge-admits-client", connection.is_connected):
-                    events = ", ".join(f"{event} at {time - start:.3f} s" for time, event in connection.events)
-                    message = f"a challenged kernel client did not connect within {CONNECT_TIMEOUT} s: {events}"
-                    self.verdict.add_violation("p4-challenge-admits-client", start, message)
+            start, end = connection.start, max([connection.end, *connection.syn_times])
+            if (
+                connection.challenge_time == inf
+                or end >= self.record.end
+                or not self.history.is_undisturbed(start, end)
+            ):
+                continue
+            if not connection.is_connected and is_delayed_by_recorder(connection):
+                late_count += 1
+                continue
+            if has_low_share and connection.is_above_allowance:
+                low_share_connections.append(connection)
+                if is_answered_syn_refused(connection):
+                    continue
+            if self.verdict.add_sample("p4-challenge-admits-client", connection.is_connected):
+                message = f"a challenged kernel client did not connect within {CONNECT_TIMEOUT} s: {connection}"
+                self.verdict.add_violation("p4-challenge-admits-client", start, message)
+        self.verdict.notes["late_relayed_connection_count"] = late_count
+        challenged_count = late_count + self.verdict.sample_counts["p4-challenge-admits-client"]
+        if late_count > LATE_RELAY_FRACTION_MAX * challenged_count:
+            self.verdict.invalid_reasons.append(
+                f"the recorder delayed {late_count} of {challenged_count} challenged clients"
+            )
+        self.check_refused_answers(low_share_connections)
+
+    def check_refused_answers(self, connections: list[Connection]) -> None:
+        """Bounds the refusals among `connections`, whose address is above its allowance at a low share."""
+        if not (refused := list(filter(is_answered_syn_refused, connections))):
+            return
+        self.verdict.notes["low_share_retry_count"] = len(refused)
+        is_within_bound = len(refused) <= max(1, REFUSED_ANSWER_FRACTION_MAX * len(connections))
+        if self.verdict.add_sample("p4-challenge-admits-client", is_within_bound):
+            message = f"{len(refused)} of {len(connections)} answered SYNs of the repeated address were refused"
+            self.verdict.add_violation("p4-challenge-admits-client", refused[0].start, message)
 
     def check_server_limit(self) -> None:
         """At most SERVER_SESSION_LIMIT sessions surely exist at once. While fewer may exist, a join must succeed."""

@@ -38,9 +38,15 @@ class LocalCluster(Cluster):
     def __init__(self, directory: Path, binary: Path, network: Network, worker_count: int, max_sessions: int) -> None:
         self.network = network
         hosts_path = directory.with_name("hosts.txt")
-        hosts_path.write_text("".join(f"{name} {name.split('-')[0]} {host}\n" for name, host in network.hosts.items()))
+        suffixes = {site: f"@{site}" if site else "" for site in network.router_hosts}
+        rows = (
+            f"{name}{suffixes[site]} {name.split('-')[0]} {network.hosts[name]}\n"
+            for name, site in network.sites.items()
+        )
+        hosts_path.write_text("".join(rows))
         options = f"--workers {worker_count} --max-sessions {max_sessions} --protect {IPV4_PREFIX}"
-        options += f" --router {ROUTER_HOST} --next-hop {ROUTER_HOST}:4790"
+        options += "".join(f" --router {host}{suffixes[site]}" for site, host in network.router_hosts.items())
+        options += f" --next-hop {ROUTER_HOST}:4790"
         command = [binary, "init", directory, "--hosts", hosts_path, *options.split()]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         shutil.copy(Path(__file__).with_name("initial-rules.toml"), directory / "rules.toml")

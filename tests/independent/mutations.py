@@ -105,7 +105,17 @@ def fail_valid_push(record: Record) -> None:
 
 
 def fail_challenge(record: Record) -> None:
-    record.connections.append(Connection(record.end - 2, record.end - 1, is_challenged=True))
+    start = record.end - 2
+    record.connections.append(
+        Connection(start, start + 1, syn_times=[start], challenge_time=start, delivery_time=start)
+    )
+
+
+def refuse_answered_syn(record: Record) -> None:
+    """The recorder was late too, which does not excuse the refusal."""
+    start = record.end - 2
+    times = {"challenge_time": start + 0.01, "answer_time": start + 0.86, "delivery_time": start + 0.85}
+    record.connections.append(Connection(start, start + 0.9, False, [start, start + 0.87], **times))
 
 
 def replace_exported_session(record: Record) -> None:
@@ -185,6 +195,12 @@ def set_service_rates(record: Record, rates: tuple[int, int, int]) -> None:
         for budget, rate in zip(SERVICE_BUDGETS, rates, strict=True)
         for index in range(int(rate * (record.end - record.start)))
     ]
+
+
+def burst_each_service(record: Record) -> None:
+    """Each service passes half of its own burst when the flood begins."""
+    for budget in SERVICE_BUDGETS:
+        record.flood_packets += [FloodPacket(record.start, record.start + 0.1, budget)] * (budget.get_rate() // 2)
 
 
 def remove_players_from_export(record: Record) -> None:
@@ -275,6 +291,7 @@ MUTATIONS: list[tuple[str, Callable[[Record], None]]] = [
     ("p3-cap-limits-heavy-session", forward_above_cap),
     ("p3-cap-spares-sessions", drop_probes_at_capping_server),
     ("p4-challenge-admits-client", fail_challenge),
+    ("p4-challenge-admits-client", refuse_answered_syn),
     ("p4-no-eviction", evict_sessions),
     ("p4-refusal-needs-pressure", refuse_without_pressure),
     ("p4-provisional-forwarded", lambda record: set_forwarded(find_packets(record, PacketKind.DATA)[::20], False)),
@@ -292,7 +309,7 @@ MUTATIONS: list[tuple[str, Callable[[Record], None]]] = [
     ("p6-flow-budget", lambda record: exceed_budget(record, Budget.TCP_FLOWS)),
     ("p6-other-budgets", lambda record: exceed_budget(record, Budget.QUERY)),
     ("p6-server-total", lambda record: set_service_rates(record, (80, 80, 80))),
-    ("p6-initial-burst", lambda record: set_service_rates(record, (200, 200, 200))),
+    ("p6-server-total", burst_each_service),
     ("p4-service-keeps-share", lambda record: set_service_rates(record, (90, 90, 12))),
     ("p7-strong-join-beside-weak", lambda record: drop_probes(record, FlowKind.BESIDE_WEAK)),
     ("p7-half-open-dropped", lambda record: forward_probes(record, FlowKind.HALF_OPEN)),

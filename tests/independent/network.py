@@ -26,6 +26,8 @@ class Network:
     def __init__(self, directory: Path, names: list[str]) -> None:
         self.directory = directory
         self.hosts = {name: f"172.31.0.{10 + index}" for index, name in enumerate(names)}
+        self.sites = dict.fromkeys(names, "")
+        self.router_hosts = {"": ROUTER_HOST}
         self.chain_count = 0
         directory.mkdir()
         bridge = f"link add name site type bridge\naddress add {ROUTER_HOST}/24 dev site\nlink set site up\n"
@@ -59,8 +61,14 @@ class Network:
     def cut_links(self, links: list[Link], loss_percent: int = 100) -> str:
         """Drops all IP traffic on `links`. Only TCP, which carries the replication, counts as an effect."""
         sampling = f" numgen random mod 100 < {loss_percent}" if loss_percent < 100 else ""
-        expressions = (f"ip saddr {self.hosts[source]} ip daddr {self.hosts[target]}" for source, target in links)
-        return self.add_drop_chain([("forward", expression + sampling) for expression in expressions], "tcp")
+        matches = [
+            (
+                "forward" if self.sites[source] == self.sites[target] else "input",  # The router forwards those.
+                f"ip saddr {self.hosts[source]} ip daddr {self.hosts[target]}{sampling}",
+            )
+            for source, target in links
+        ]
+        return self.add_drop_chain(matches, "tcp")
 
     def disconnect_node(self, name: str) -> str:
         sent, received = f"ip saddr {self.hosts[name]}", f"ip daddr {self.hosts[name]}"

@@ -191,15 +191,15 @@ class RandomEpisodes(FaultInjector):
             self.restart_node(fault)
 
     def stop_all_nodes(self) -> None:
-        """Sends SIGTERM to every node at once. An insert quorum must defer it until others are back."""
+        """Sends SIGTERM to every node at once. A quorum for rule changes must defer it until others are back."""
         processes = self.cluster.processes
         faults = [self.signal_node("stop", name, signal.SIGTERM) for name in self.names]
 
         def find_exited() -> list[Fault]:
             return [fault for fault in faults if processes[fault.node].poll() is not None]
 
-        quorum_size = 2 + (len(self.cluster.filters) + 1) // 2
-        self.wait_until(lambda: len(find_exited()) >= len(self.names) - quorum_size, "all but an insert quorum exit")
+        quorum_size = 2 + len(self.cluster.filters) // 2 + 1
+        self.wait_until(lambda: len(find_exited()) >= len(self.names) - quorum_size, "all but a quorum exit")
         self.sleep_randomly(0.5, 2)
         while any(fault.end == inf for fault in faults):
             self.wait_until(lambda: bool(find_exited()), "a node that deferred SIGTERM exits")

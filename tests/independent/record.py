@@ -4,6 +4,8 @@ from dataclasses import dataclass, field
 from enum import Enum, IntEnum, auto
 from math import inf
 
+from .tenant_record import TenantRecord
+
 SHORT_TIMEOUT = 3.0
 LONG_TIMEOUT = 86400.0
 PROPAGATION_BOUND = 0.25
@@ -72,6 +74,7 @@ class PacketKind(Enum):
     MIRROR = auto()  # To a tracker.
     CASE = auto()  # To a filter; one of CASES.
     MARKER = auto()  # To a filter; only the rule set of one push allows it.
+    EDIT_MARKER = auto()  # To a filter; a session that the next edit of its server blocks.
 
 
 class FlowKind(Enum):
@@ -83,6 +86,7 @@ class FlowKind(Enum):
     BESIDE_FLOOD = auto()  # A player at a server whose other services are flooded.
     ACTIVE = auto()  # A player at a flooded service, whom the weak quota leaves without a session.
     OUTBOUND = auto()  # A flow that a flooded server opens.
+    BOT = auto()  # One of many flows of an address that exceeds its limit per source.
     IMPORTED = auto()
     HALF_OPEN = auto()  # Spoofed and answered by the server, at most followed by a wrong guess.
     BLIND_EXCHANGE = auto()  # Two spoofed UDP packets, which may earn a weak session.
@@ -95,7 +99,7 @@ JOINING_KINDS = (FlowKind.PLAYER, FlowKind.BESIDE_WEAK, FlowKind.BESIDE_FLOOD)
 @dataclass(slots=True)
 class Packet:
     kind: PacketKind
-    subject: int  # The index of its flow, of its push for a MARKER, or of its case.
+    subject: int  # The index of its flow, of its push for a MARKER, of its EDIT_MARKER, or of its case.
     node: str
     send_start: float
     send_end: float
@@ -104,7 +108,7 @@ class Packet:
     is_changed: bool = False
 
     def has_flow(self) -> bool:
-        return self.kind is not PacketKind.CASE and self.kind is not PacketKind.MARKER
+        return self.kind not in (PacketKind.CASE, PacketKind.MARKER, PacketKind.EDIT_MARKER)
 
 
 @dataclass(slots=True)
@@ -114,6 +118,7 @@ class Flow:
     timeout: float
     start_time: float
     proof_time: float = inf  # When the handshake's last packet had been mirrored, or the import had returned.
+    site: str = ""  # Where its packets are mirrored.
 
 
 @dataclass(slots=True)
@@ -131,9 +136,16 @@ class Connection:
 
     start: float
     end: float = inf
-    is_challenged: bool = False
     is_connected: bool = False
-    events: list[tuple[float, str]] = field(default_factory=list)  # Each packet that the recorder relayed.
+    # When the recorder sent each SYN, and the first answer to a challenge, to a filter.
+    syn_times: list[float] = field(default_factory=list)
+    answer_time: float = inf
+    # When the first challenge, and the first forwarded SYN, arrived at the next hop.
+    challenge_time: float = inf
+    admission_time: float = inf
+    # When the recorder last gave the kernel a challenge or a SYN-ACK.
+    delivery_time: float = inf
+    is_above_allowance: bool = False  # Its address makes half of all connections.
 
 
 @dataclass
@@ -167,6 +179,7 @@ class Episode:
     name: str
     start: float
     end: float = inf
+    failed_site: str = ""
 
 
 @dataclass
@@ -203,6 +216,8 @@ class Record:
     background_count: int
     max_sessions: int
 
+    sites: dict[str, str] = field(default_factory=dict)  # By node. Empty in a cluster without sites.
+    nonvoting_trackers: list[str] = field(default_factory=list)
     start: float = 0
     end: float = 0
     unix_offset: float = 0
@@ -226,6 +241,14 @@ class Record:
     operation_count: int = 0
     operation_failures: list[tuple[float, str]] = field(default_factory=list)
     recorder_drop_count: int = 0
+    tenants: TenantRecord | None = None
+
+    def get_voters(self) -> list[str]:
+        return [name for name in self.trackers if name not in self.nonvoting_trackers]
+
+    def group_by_site(self, nodes: list[str]) -> list[list[str]]:
+        sites = dict.fromkeys(map(self.sites.get, nodes))
+        return [[node for node in nodes if self.sites.get(node) == site] for site in sites]
 
     def get_recovery_timeout(self) -> float:
         return 30 + self.background_count / 200_000

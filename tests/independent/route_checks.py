@@ -2,7 +2,7 @@
 
 import re
 
-from .history import GRACEFUL_KINDS, NODE_FAILURE_KINDS, History
+from .history import GRACEFUL_KINDS, NODE_FAILURE_KINDS, RESTART_KINDS, History
 from .periods import Periods
 from .record import LEASE_TIME, Episode, Fault, Health, Status
 from .verdict import Verdict
@@ -44,7 +44,7 @@ def has_reported_lag(history: History, node: str, peers: list[str], time: float)
 
 
 def may_be_behind(history: History, node: str, time: float) -> bool:
-    """Returns whether a restart or a cut link can have left `node` behind another filter that is usable at `time`.
+    """Returns whether a restart, a pause or a cut can have left `node` behind a filter that is usable at `time`.
 
     P1 then demands its withdrawal. The statuses must show the lag. After a cut, that filter must have been ready
     later than `node`.
@@ -54,7 +54,7 @@ def may_be_behind(history: History, node: str, time: float) -> bool:
         return False
     ready_end = max((end for end in history.ready[node].ends if end <= time), default=time)
     cuts = Periods((f.start, f.end) for f in history.record.faults if any(node in link for link in f.links))
-    if history.restarted[node].overlaps(ready_end, time):
+    if history.find_faults(node, (*RESTART_KINDS, "pause")).overlaps(ready_end, time):
         return True
     is_peer_ahead = any(history.ready[peer].overlaps(ready_end + LEASE_TIME, time + AFTERMATH_TIME) for peer in peers)
     return is_peer_ahead and cuts.overlaps(ready_end - LEASE_TIME, time)

@@ -8,6 +8,7 @@ import struct
 import time
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import chain
 from multiprocessing.synchronize import Event
 
 from .cluster import Cluster
@@ -26,6 +27,13 @@ def select_nodes_in_use(health_by_node: dict[str, Health]) -> list[str]:
     """Returns the ready nodes, or the degraded ones if none is ready."""
     best = max(Health.DEGRADED, *health_by_node.values())
     return [node for node, health in health_by_node.items() if health == best]
+
+
+def open_bfd_sender(host: str) -> socket.socket:
+    sender = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    sender.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, 255)
+    sender.bind((host, 65000))
+    return sender
 
 
 @dataclass
@@ -78,6 +86,14 @@ class Router:
     def get_nodes_in_use(self, nodes: list[str]) -> list[str]:
         return select_nodes_in_use({node: self.get_health(node) for node in nodes})
 
+    def get_trackers_in_use(self) -> dict[str, list[str]]:
+        """Returns them by site, because a router mirrors only to its own site."""
+        nodes, trackers = self.cluster.nodes, self.cluster.trackers
+        return {
+            site: self.get_nodes_in_use([name for name in trackers if nodes[name].site == site])
+            for site in self.cluster.sites
+        }
+
     def publish_health(self, node: str, event_time: float) -> None:
         ready, usable = self.sessions[node]
         health = Health.READY if ready.state == UP else Health.DEGRADED if usable.state == UP else Health.DOWN
@@ -110,28 +126,28 @@ class Router:
         """Returns the health changes, the periods in which this process was not scheduled, and the detection time."""
         with suppress(PermissionError):
             os.nice(-15)  # As the manual runs BIRD.
-        receiver, clock = open_receiver(self.cluster.router_endpoint), KernelClock()
-        sender = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-        sender.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, 255)
-        sender.bind((self.cluster.router_endpoint[0], 65000))
+        endpoints, clock = self.cluster.router_endpoints, KernelClock()
+        receivers = [open_receiver(endpoint) for endpoint in endpoints.values()]
+        site_senders = {site: open_bfd_sender(host) for site, (host, _) in endpoints.items()}
+        senders = {node.name: site_senders[node.site] for node in self.cluster.nodes.values()}
         sessions = {session.discriminator: session for pair in self.sessions.values() for session in pair}
         sessions_by_endpoint = {session.endpoint: session for session in sessions.values()}
         stalls = []
         previous_time = transmit_time = time.monotonic()
         while not stop.is_set():
-            select.select([receiver], [], [], 0.002)
+            select.select(receivers, [], [], 0.002)
             now = time.monotonic()
             if now - previous_time > STALL_THRESHOLD:
                 stalls.append((previous_time, now))
             previous_time = now
-            for arrival_time, data, source in clock.receive_datagrams(receiver):
+            for arrival_time, data, source in chain.from_iterable(map(clock.receive_datagrams, receivers)):
                 discriminator = int.from_bytes(data[8:12])
                 if session := sessions.get(discriminator) if discriminator else sessions_by_endpoint.get(source):
-                    self.handle_packet(session, data, arrival_time, sender)
+                    self.handle_packet(session, data, arrival_time, senders[session.node])
             for session in sessions.values():
                 self.expire_session(session, now)
             if now >= transmit_time:
                 transmit_time = now + 0.9 * self.interval
                 for session in sessions.values():
-                    sender.sendto(session.build_packet(), session.endpoint)
+                    senders[session.node].sendto(session.build_packet(), session.endpoint)
         return sorted(self.health_changes, key=lambda change: change[0]), stalls, self.detection_time

@@ -26,6 +26,43 @@ class VersionFloor:
     def get_version(self, time: float) -> int:
         return self.versions[bisect_left(self.times, time)]
 
+    def get_time(self, version: int) -> float:
+        """Returns when `version`, which is above 0, or a higher one was first known."""
+        index = bisect_left(self.versions, version) - 1
+        return self.times[index] if index < len(self.times) else inf
+
+
+def find_failovers(record: Record) -> Periods:
+    fault_times = [
+        (fault.start, fault.end)
+        for fault in record.faults
+        if fault.links or (fault.node in record.trackers and fault.kind not in HARMLESS_KINDS)
+    ]
+    return Periods((e.start, e.end) for e in record.episodes if Periods(fault_times).overlaps(e.start, e.end))
+
+
+def find_renumbered_versions(record: Record, pushes: list[Push]) -> dict[int, int]:
+    """Maps a version to the number under which it ran again, because a failover lost the next set before it ran.
+
+    That number follows the lost set's, a filter reported it, and no push ran under it or between the two versions.
+    """
+    run_versions = {push.version for push in pushes if push.outcome == "accepted"}
+    run_versions |= {
+        pushes[p.subject].version for p in record.packets if p.kind is PacketKind.MARKER and p.receive_count
+    }
+    reported_versions = {status.rule_version or 0 for status in record.statuses}
+    failovers, renumbered_versions = find_failovers(record), {}
+    for push in record.pushes:
+        if (
+            push.intent in ("valid", "rollback")
+            and failovers.overlaps(push.start, push.end)
+            and push.version not in run_versions | reported_versions
+            and push.version + 1 in reported_versions - run_versions
+        ):
+            previous_version = max((v for v in run_versions | reported_versions if v < push.version), default=0)
+            renumbered_versions[previous_version] = push.version + 1
+    return renumbered_versions
+
 
 def apply_reported_versions(record: Record) -> list[Push]:
     """A push takes the number in its reply only if a failover can have used up its own, and no set between them ran."""
@@ -35,12 +72,7 @@ def apply_reported_versions(record: Record) -> list[Push]:
     used_versions |= {
         pushes[p.subject].version for p in record.packets if p.kind is PacketKind.MARKER and p.receive_count
     }
-    fault_times = [
-        (fault.start, fault.end)
-        for fault in record.faults
-        if fault.links or (fault.node in record.trackers and fault.kind not in HARMLESS_KINDS)
-    ]
-    failovers = Periods((e.start, e.end) for e in record.episodes if Periods(fault_times).overlaps(e.start, e.end))
+    failovers = find_failovers(record)
     return [
         replace(push, version=max(push.version, push.reported_version))
         if push.intent == "valid"
@@ -57,6 +89,7 @@ class RuleChecker:
         self.history = history = limits.history
         self.record, self.verdict, self.evaluate_packet = history.record, limits.verdict, limits.evaluate_packet
         self.pushes, self.find_limit = apply_reported_versions(self.record), limits.find_limit
+        self.renumbered_versions = find_renumbered_versions(self.record, self.pushes)
         self.markers = history.packets_by_kind[PacketKind.MARKER]
         self.passed_markers = [packet for packet in self.markers if packet.receive_count]
         self.accepted = VersionFloor([(push.end, push.version) for push in self.pushes if push.outcome == "accepted"])
@@ -81,7 +114,8 @@ class RuleChecker:
     def get_running_version(self, packet: Packet) -> int:
         """Returns the highest version that can have forwarded the marker `packet`."""
         versions = [p.version for p in self.rollbacks if p.marker == packet.subject and p.start < packet.receive_time]
-        return max([self.pushes[packet.subject].version, *versions])
+        version = max([self.pushes[packet.subject].version, *versions])
+        return self.renumbered_versions.get(version, version)
 
     def check_rollbacks(self) -> None:
         """A filter acknowledges a version by reporting it as its `rule_version`."""
@@ -136,6 +170,13 @@ class RuleChecker:
                 if self.history.ready[packet.node].covers(packet.send_start, packet.send_end):
                     detail = f"dropped the marker of the current version {version}"
                     self.evaluate_packet("p3-current-rules-apply", packet.receive_count > 0, packet, detail)
+
+    def check_pushes(self) -> None:
+        self.check_rollbacks()
+        self.check_activation()
+        self.check_contents()
+        self.check_current_rules()
+        self.check_completion()
 
     def has_competitor(self, push: Push) -> bool:
         others = (other for other in self.pushes if other is not push and other.intent != "invalid")

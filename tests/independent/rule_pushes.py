@@ -108,6 +108,7 @@ class RulePusher:
     def __init__(self, cluster: Cluster, seed: int, record: Record) -> None:
         self.cluster, self.settings = cluster, f'timeouts.custom1 = "{record.get_filler_timeout()}s"'
         self.settings += RANKED_ADMISSION_LIMITS
+        self.extra_rules = ""
         self.generator = random.Random(f"rules {seed}")
         self.pushes: list[Push] = []
         # The traffic process reads these to choose its markers.
@@ -118,7 +119,7 @@ class RulePusher:
         return sorted((push for push in self.pushes if push.outcome == "accepted"), key=lambda push: push.version)
 
     def send_push(self, push: Push) -> None:
-        text = format_rules(push.version, push.marker, self.settings, push.intent != "invalid")
+        text = format_rules(push.version, push.marker, self.settings, push.intent != "invalid") + self.extra_rules
         if push.node:
             path = "/v1/rules"
             if push.intent == "rollback":

@@ -1,7 +1,7 @@
 """Checks each flow's probes against P1, P2, P4, P5, P7 and the per-session rate cap."""
 
 from ipaddress import ip_address
-from math import inf
+from math import ceil, inf
 
 from .accepted_limits import AcceptedLimits, ReplicatedItem
 from .frames import CAPPED_SERVER, TCP_PORT, UNCAPPED_SERVER
@@ -41,13 +41,23 @@ class SessionChecker:
             return "p1-drain-loses-nothing"
         if self.first_use[packet.node].covers(packet.send_start, packet.send_start):
             return "p2-rejoin-complete"
+        if self.history.site_failures.covers(packet.send_start, packet.send_start):
+            return "sites-failure-keeps-session"
         if self.history.full.covers(packet.send_start, packet.send_start):
             return "p4-no-eviction"
         if flow.description.endswith(RATE_CAP_SUFFIXES):
             return "p3-cap-spares-sessions"
         if idle_time > flow.timeout / 2 or (witness and witness.kind == PacketKind.MIRROR):
             return "p5-no-early-expiry"
+        if witness and self.record.sites.get(witness.node) != self.record.sites.get(packet.node):
+            return "sites-move-keeps-session"
         return "p1-established-forwarded"
+
+    def check_backup_route(self, packet: Packet, established_time: float) -> None:
+        """A filter of a withdrawn site forwards every session that was established while it was ready."""
+        was_ready = self.history.ready[packet.node].overlaps(established_time + PROPAGATION_BOUND, packet.send_start)
+        if was_ready and self.history.is_routed_by_own_site(packet):
+            self.evaluate_packet("sites-cut-off-forwards", packet.receive_count > 0, packet, "dropped an older session")
 
     @staticmethod
     def create_item(flow: Flow, established_time: float, probes: list[Packet], lost: Packet) -> ReplicatedItem:
@@ -74,6 +84,8 @@ class SessionChecker:
                 check = self.classify_probe(packet, idle_time, flow, witness)
                 detail = f"dropped {idle_time:.3f} s after {witness.node if witness else 'the import'} saw the flow"
                 self.evaluate_packet(check, packet.receive_count > 0, packet, detail, item)
+            elif is_due and self.record.sites:
+                self.check_backup_route(packet, established_time)
             if packet.receive_count or (packet.kind == PacketKind.MIRROR and self.history.has_reached_tracker(packet)):
                 seen_time, witness = packet.send_start, packet
 
@@ -99,7 +111,7 @@ class SessionChecker:
         start, end = probes[0].send_start, probes[-1].send_end
         if self.history.is_sent_to_failed_node(probes[-1]):  # A paused filter reads its queue later.
             end = max(probe.receive_time if probe.receive_count else probe.send_end for probe in probes)
-        limit = SESSION_PACKETS_PER_SECOND * (end - start + 0.5)
+        limit = ceil(SESSION_PACKETS_PER_SECOND * (end - start + 0.5))
         if len(probes) > limit and all(map(self.history.is_routed, probes)):
             count = sum(probe.receive_count for probe in probes)
             if self.verdict.add_sample("p3-cap-limits-heavy-session", count <= limit):
@@ -125,7 +137,7 @@ class SessionChecker:
         for index, flow in enumerate(self.record.flows):
             packets = self.history.packets_by_flow[index]
             probes = [packet for packet in packets if packet.kind == PacketKind.PROBE]
-            if flow.kind in (*JOINING_KINDS, FlowKind.IMPORTED, FlowKind.LIMITED, FlowKind.CONTINUOUS):
+            if flow.kind in (*JOINING_KINDS, FlowKind.IMPORTED, FlowKind.LIMITED, FlowKind.CONTINUOUS, FlowKind.BOT):
                 self.check_established_flow(flow, packets)
             if flow.kind == FlowKind.PLAYER:
                 self.check_expiry(flow, packets)

@@ -9,10 +9,10 @@ import pytest
 from .checks import check_record
 from .fault_log import add_external_faults, read_fault_log
 from .mutations import MUTATIONS, lose_one_imported_session_in_a_hundred
+from .optional_mutations import OPTIONAL_MUTATIONS
 from .record import Episode, Record
-from .repeated_burst import xfail_on_repeated_burst
 from .short_run import load_record, run_episodes
-from .verdict import CHECKS, KNOWN_FAILING_CHECK, Verdict
+from .verdict import CHECKS, SITE_CHECKS, TENANT_CHECKS, Verdict
 
 pytestmark = pytest.mark.long
 
@@ -41,14 +41,12 @@ def original_verdict(output_directory: Path) -> Verdict:
 
 
 def test_promises_hold_under_faults(record: Record, original_verdict: Verdict) -> None:
-    known_violations = original_verdict.violations.get(KNOWN_FAILING_CHECK, [])
-    assert [message for _, message in known_violations if " + " not in message] == [], "only a total may be exceeded"
-    xfail_on_repeated_burst(record, original_verdict)
     assert original_verdict.get_outcome() == "PASSED", original_verdict.format_text(record)
 
 
 def test_every_check_has_a_mutation() -> None:
     assert {check for check, _ in MUTATIONS} == set(CHECKS)
+    assert {check for check, _ in OPTIONAL_MUTATIONS} == {*SITE_CHECKS, *TENANT_CHECKS}
 
 
 @pytest.mark.parametrize(("check", "mutate_record"), MUTATIONS, ids=[check for check, _ in MUTATIONS])
@@ -82,7 +80,7 @@ def test_fault_log_replaces_recorded_faults(record: Record, original_verdict: Ve
     assert {"p1-stays-ready", "p1-stays-usable"} <= set(check_record(record).violations)
     add_external_faults(record, read_fault_log(path, record))
     verdict = check_record(record)
-    assert set(verdict.violations) <= {KNOWN_FAILING_CHECK, *original_verdict.violations}, verdict.format_text(record)
+    assert set(verdict.violations) <= set(original_verdict.violations), verdict.format_text(record)
     lose_one_imported_session_in_a_hundred(record)
     assert "p1-established-forwarded" in check_record(record).violations
 

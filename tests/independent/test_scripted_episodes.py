@@ -5,10 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from .checks import check_record
-from .repeated_burst import xfail_on_repeated_burst
 from .scripted_episodes import SCRIPTED_EPISODES
-from .short_run import BINARY, load_record, run_episodes
+from .short_run import BINARY, run_episodes
 
 OTHER_BINARY = os.environ.get("SEAWALL_OTHER_BINARY", BINARY)
 RUNS = {
@@ -29,7 +27,4 @@ def test_every_scripted_episode_is_in_a_run() -> None:
 @pytest.mark.parametrize("name", RUNS)
 def test_promises_hold(name: str, tmp_path: Path) -> None:
     result = run_episodes(tmp_path, f"--memory-disks {RUNS[name]}", timeout=240)
-    if result.stdout.endswith("\nFAILED\n"):
-        record = load_record(tmp_path)
-        xfail_on_repeated_burst(record, check_record(record))
     assert result.returncode == 0, result.stdout

@@ -33,7 +33,8 @@ from .wire import Task, Wire
 
 NETWORKS = (ip_network(frames.IPV4_PREFIX), ip_network(frames.IPV6_PREFIX))
 FIRST_CLIENTS = (ip_address("100.64.0.0"), ip_address("2001:db8:c000::"))
-FIRST_CONTINUOUS_CLIENT = ip_address("100.96.0.0")
+# Both are above frames.KERNEL_CLIENTS, whose packets are not recorded.
+FIRST_BLIND_CLIENT, FIRST_CONTINUOUS_CLIENT = ip_address("100.80.0.0"), ip_address("100.96.0.0")
 # In each millisecond after a filter comes into use.
 REJOIN_PROBE_COUNTS = [20] * 150 + [5] * 450
 # For each other player, this many pause their handshake for up to ROUND_TRIP_TIME_MAX.
@@ -53,10 +54,13 @@ class Traffic:
         self.keys: list[FlowKey] = []
         self.long_flows: list[int] = []
         self.start_time = time.monotonic()
+        self.play_styles = [self.play_steadily, self.play_sparsely, self.play_past_trackers]
+        self.play_styles += [self.play_at_one_site] if record.sites else []
 
     def add_flow(self, kind: FlowKind, key: FlowKey) -> int:
         timeout = LONG_TIMEOUT if key.server_port % 2 else SHORT_TIMEOUT
-        self.flows.append(Flow(kind, str(key), timeout, time.monotonic()))
+        site = self.wire.cluster.get_server_site(key.server)
+        self.flows.append(Flow(kind, str(key), timeout, time.monotonic(), site=site))
         self.keys.append(key)
         return len(self.flows) - 1
 
@@ -103,7 +107,7 @@ class Traffic:
                 if time.monotonic() > packet.send_end + 1:
                     return False
                 yield 0.003
-            self.wire.mirror_datagrams(index, [datagram, *answers])
+            self.wire.mirror_datagrams(index, key, [datagram, *answers])
             if answers and round_trip_time:
                 yield round_trip_time
                 node = node if node in self.wire.filters else self.generator.choice(self.wire.filters or [node])
@@ -138,7 +142,7 @@ class Traffic:
         if self.flows[index].timeout == LONG_TIMEOUT:
             self.long_flows.append(index)
             return
-        yield from self.generator.choice((self.play_steadily, self.play_sparsely, self.play_past_trackers))(index)
+        yield from self.generator.choice(self.play_styles)(index)
         while True:
             yield EXPIRY_BOUND + 0.05
             probes = self.probe_every_filter(index)
@@ -160,6 +164,20 @@ class Traffic:
             yield SHORT_TIMEOUT * self.generator.uniform(0.7, 0.945)
             self.probe_any_filter(index)
 
+    def play_at_one_site(self, index: int) -> Task:
+        """Stays at one site while that has a usable filter, like a network that prefers its backup announcement."""
+        site = self.generator.choice(self.wire.cluster.sites)
+        filters = [name for name in self.all_filters if self.record.sites[name] == site]
+        for _ in range(self.generator.randrange(30)):
+            yield self.generator.uniform(0.2, 1)
+            if nodes := self.wire.router.get_nodes_in_use(filters) or self.wire.filters:
+                self.send_probe(index, self.generator.choice(nodes))
+        while self.wire.router.get_nodes_in_use(filters) and not set(filters) & set(self.wire.filters):
+            self.send_probe(index, self.generator.choice(filters))
+            yield self.generator.uniform(0.2, 1)
+        yield PROPAGATION_BOUND
+        self.probe_every_filter(index)
+
     def play_past_trackers(self, index: int) -> Task:
         """Makes one tracker the only witness of each packet, all in one direction, for longer than the timeout."""
         is_outbound = self.generator.random() < 0.7
@@ -167,7 +185,7 @@ class Traffic:
             yield SHORT_TIMEOUT * self.generator.uniform(0.5, 0.93)
             flags = self.generator.choice((ACK, ACK | FIN, RST))
             datagram = build_datagram(self.keys[index], 0, is_outbound=is_outbound, flags=flags)
-            self.wire.mirror_datagrams(index, [datagram])
+            self.wire.mirror_datagrams(index, self.keys[index], [datagram])
         yield SHORT_TIMEOUT * 0.9
         self.probe_every_filter(index)
 
@@ -219,7 +237,7 @@ class Traffic:
         packet = self.wire.send_datagram(PacketKind.DATA, index, node, datagram := build_datagram(key, tag))
         yield DATA_PACKET_INTERVAL
         if packet.receive_count:
-            self.wire.mirror_datagrams(index, [datagram, build_datagram(key, tag, is_outbound=True)])
+            self.wire.mirror_datagrams(index, key, [datagram, build_datagram(key, tag, is_outbound=True)])
 
     def run_fast_players(self, kind: FlowKind, server: bytes, rate_factor: float, gap: float) -> Task:
         while True:
@@ -260,10 +278,10 @@ class Traffic:
             guess = frames.ECHO_RESPONSE + token[:7] + bytes([token[7] ^ 1])
             numbers = {"sequence": client_sequence + 1, "acknowledgement": sequence + self.generator.choice((0, 2))}
             datagrams.append(build_datagram(key, 1, payload=guess, **numbers))
-            self.wire.mirror_datagrams(index, datagrams)
-        elif self.wire.trackers:
+            self.wire.mirror_datagrams(index, key, datagrams)
+        elif trackers := self.wire.get_trackers(key):
             # Copies that a pause delays by 1 s would be a documented exchange, so one tracker gets them all.
-            tracker = self.generator.choice(self.wire.trackers)
+            tracker = self.generator.choice(trackers)
             for datagram in self.generator.sample(datagrams * 2, 4):
                 self.wire.send_datagram(PacketKind.MIRROR, index, tracker, datagram)
         yield self.generator.uniform(0.3, 2)
@@ -272,10 +290,10 @@ class Traffic:
     def run_blind_exchange(self) -> Task:
         if not self.may_exceed_quotas():
             return
-        client = (FIRST_CLIENTS[0] + 10000 + len(self.keys)).packed
+        client = (FIRST_BLIND_CLIENT + len(self.keys)).packed
         key = FlowKey(UDP, client, 4444, frames.WEAK_QUOTA_SERVER, frames.GENERIC_PORT + 1)
         index = self.add_flow(FlowKind.BLIND_EXCHANGE, key)
-        self.wire.mirror_datagrams(index, [build_datagram(key, tag, is_outbound=tag == 0) for tag in range(3)])
+        self.wire.mirror_datagrams(index, key, [build_datagram(key, tag, is_outbound=tag == 0) for tag in range(3)])
         yield 0.5
         self.probe_any_filter(index)
 

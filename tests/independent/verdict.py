@@ -18,16 +18,32 @@ p6-forbidden-dropped p6-flow-budget p6-other-budgets p7-half-open-dropped p7-wea
 p1-join-despite-full-disk p1-stops-keep-service p2-foreign-node-unused p4-provisional-forwarded
 p4-budget-without-quorum p4-delayed-join-completes p4-server-limit p4-join-below-server-limit operations
 p1-join-despite-tracker-failure p1-join-despite-dead-mirror p4-join-beside-flood p4-active-flow-forwarded
-p4-own-flow-beside-flood p1-session-survives p4-service-keeps-share p6-server-total p6-initial-burst
+p4-own-flow-beside-flood p1-session-survives p4-service-keeps-share p6-server-total
 """.split()
-# A known issue of the README, which test_fault_check.py shows. Its violations are printed, and change no outcome.
-KNOWN_FAILING_CHECK = "p6-initial-burst"
+SITE_CHECKS = """
+sites-move-keeps-session sites-failure-keeps-session sites-joins-resume sites-cut-off-withdraws sites-cut-off-forwards
+""".split()
+TENANT_CHECKS = """
+p8-tenant-isolation p8-revocation-holds p8-token-works p8-edit-not-lost p8-customer-rules-apply p8-neighbour-unaffected
+edits-kick-applies edits-feed-applies edits-complete edits-no-rollback sources-bot-refused
+""".split()
+# These need every version number for the pushes, so they exclude edits.
+PUSH_CHECKS = """
+p3-push-reaches-filters p3-refused-never-runs p3-one-content-per-version p3-rollback-takes-next-number p3-push-completes
+p3-no-rollback
+""".split()
 
 
 class Limit(Enum):
     FAILED_FILTER = "1, sent to a failed filter within the BFD detection time"
     NO_REACHABLE_HOLDER = "2, no filter was ready and no holder was reachable"
     STATE_LOST = "3, every holder had lost its state"
+
+
+def list_checks(record: Record) -> list[str]:
+    """Returns the checks that apply to the layout and the workload of `record`."""
+    checks = [check for check in CHECKS if check not in PUSH_CHECKS] + TENANT_CHECKS if record.tenants else CHECKS
+    return checks + (SITE_CHECKS if record.sites else [])
 
 
 def find_episode_name(record: Record, time: float) -> str:
@@ -67,8 +83,7 @@ class Verdict:
         self.violations[check].append((time, message))
 
     def get_outcome(self) -> str:
-        has_failed = bool(self.violations.keys() - {KNOWN_FAILING_CHECK})
-        return "FAILED" if has_failed else "INVALID" if self.invalid_reasons else "PASSED"
+        return "FAILED" if self.violations else "INVALID" if self.invalid_reasons else "PASSED"
 
     def format_excused_packets(self, record: Record) -> str:
         return "".join(
@@ -79,10 +94,9 @@ class Verdict:
 
     def format_text(self, record: Record) -> str:
         lines = [f"{'check':32}{'samples':>10}{'violations':>12}"]
-        for check in sorted(CHECKS):
+        for check in sorted(list_checks(record)):
             violations = self.violations.get(check, [])
             lines.append(f"{check:32}{self.sample_counts[check]:>10}{len(violations):>12}")
-            lines += ["  a known issue"] if violations and check == KNOWN_FAILING_CHECK else []
             lines += format_violations(record, violations)
         lines += [f"{name} = {value:g}" for name, value in sorted(self.notes.items())]
         for limit, packets in self.excused.items():

@@ -4,7 +4,6 @@ import heapq
 import itertools
 import random
 import select
-import socket
 import struct
 import time
 import zlib
@@ -28,12 +27,15 @@ class Wire:
         self.checksums: list[int] = []
         self.flood_packets: list[FloodPacket] = []
         self.filters: list[str] = []
-        self.trackers: list[str] = []
+        self.trackers_by_site: dict[str, list[str]] = {}
         self.on_flood_packet: Callable[[bytes], None] = lambda datagram: None
-        self.on_client_packet: Callable[[bytes], None] = lambda datagram: None
-        # Different source ports reach different workers of a node.
-        self.senders = [socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in range(16)]
-        self.receiver, self.clock = frames.open_receiver(self.cluster.next_hop), frames.KernelClock()
+        self.on_client_packet: Callable[[bytes, float], None] = lambda datagram, arrival_time: None
+        # Runs in every round, whereas a task waits behind all that are overdue.
+        self.on_poll: Callable[[], None] = lambda: None
+        self.senders = self.cluster.open_senders()
+        # Each site's router is the next hop of its filters.
+        endpoint = ("", self.cluster.next_hop[1]) if len(self.cluster.sites) > 1 else self.cluster.next_hop
+        self.receiver, self.clock = frames.open_receiver(endpoint), frames.KernelClock()
         self.tasks: list[tuple[float, int, Task]] = []
         self.task_numbers = itertools.count()
 
@@ -42,7 +44,7 @@ class Wire:
 
     def send_datagram(self, kind: PacketKind, subject: int, node: str, datagram: bytes) -> Packet:
         send_start = time.monotonic()
-        self.generator.choice(self.senders).sendto(datagram, self.cluster.nodes[node].packet_endpoint)
+        self.generator.choice(self.senders[node]).sendto(datagram, self.cluster.nodes[node].packet_endpoint)
         self.packets.append(Packet(kind, subject, node, send_start, time.monotonic()))
         self.checksums.append(zlib.crc32(datagram[frames.IP_OFFSET :]))
         return self.packets[-1]
@@ -50,10 +52,15 @@ class Wire:
     def send_to_filter(self, kind: PacketKind, subject: int, node: str, key: FlowKey, **fields: Any) -> Packet:
         return self.send_datagram(kind, subject, node, frames.build_datagram(key, len(self.packets), **fields))
 
-    def mirror_datagrams(self, subject: int, datagrams: list[bytes]) -> None:
+    def get_trackers(self, key: FlowKey) -> list[str]:
+        """Returns the trackers in use at the site of the server of `key`."""
+        return self.trackers_by_site.get(self.cluster.get_server_site(key.server), [])
+
+    def mirror_datagrams(self, subject: int, key: FlowKey, datagrams: list[bytes]) -> None:
         """Sends each of `datagrams` to a random tracker in use, in a random order, and some of them twice."""
-        for datagram in self.generator.sample(datagrams, len(datagrams)) if self.trackers else ():
-            tracker = self.generator.choice(self.trackers)
+        trackers = self.get_trackers(key)
+        for datagram in self.generator.sample(datagrams, len(datagrams)) if trackers else ():
+            tracker = self.generator.choice(trackers)
             for _ in range(self.generator.choice((1, 1, 2))):
                 self.send_datagram(PacketKind.MIRROR, subject, tracker, datagram)
 
@@ -61,7 +68,7 @@ class Wire:
         for arrival_time, datagram, _ in self.clock.receive_datagrams(self.receiver):
             source, destination = struct.unpack_from("4s4s", datagram, frames.IP_OFFSET + 12)
             if datagram[frames.IP_OFFSET] == 0x45 and frames.KERNEL_CLIENT_PREFIX in (source[:2], destination[:2]):
-                self.on_client_packet(datagram)
+                self.on_client_packet(datagram, arrival_time)
                 continue
             if source == frames.CHALLENGING_SERVER:
                 self.flood_packets.append(FloodPacket(arrival_time, arrival_time, Budget.CHALLENGE))
@@ -83,8 +90,9 @@ class Wire:
     def run_due_tasks(self) -> None:
         """Runs at most 50 steps, so that the routes are never much older than the packets that follow them."""
         self.filters = self.router.get_nodes_in_use(self.cluster.filters)
-        self.trackers = self.router.get_nodes_in_use(self.cluster.trackers)
+        self.trackers_by_site = self.router.get_trackers_in_use()
         self.receive_packets()
+        self.on_poll()
         now = time.monotonic()
         for _ in range(50):
             if self.tasks[0][0] > now:

@@ -1,7 +1,7 @@
 """Runs a scenario through the lab's agents, with one network namespace for each node's machine.
 
-lab 10.77.0.1 -- bridge --+-- 10.77.1.1  tracker-1 and its agent
-                          +-- 10.77.1.2  ...
+lab 10.9.0.1 -- bridge --+-- 10.9.1.1  tracker-1 and its agent
+                          +-- 10.9.1.2  ...
 
 Usage, as root: PYTHONPATH=tests/system tests/interop/agent_site.py SCENARIO TRACKERS FILTERS [LAB_OPTION...]
 """
@@ -19,7 +19,8 @@ from typing import Any
 from local_cluster import SEAWALL, SEAWALL_LAB, run_seawall
 from namespace import Namespace, Process
 
-LAB_ADDRESS = "10.77.0.1"
+LAB_ADDRESS = "10.9.0.1"
+LAB_MAC_ADDRESS = "02:00:0a:09:00:01"
 AGENT_PORT = 7300
 DOWNTIME_SECONDS = 1
 
@@ -30,7 +31,7 @@ class AgentSite:
         self.cluster_directory = directory / "site"
         names = [f"tracker-{index + 1}" for index in range(tracker_count)]
         names += [f"filter-{index + 1}" for index in range(filter_count)]
-        self.addresses = {name: f"10.77.1.{index + 1}" for index, name in enumerate(names)}
+        self.addresses = {name: f"10.9.1.{index + 1}" for index, name in enumerate(names)}
         hosts_path = directory / "hosts"
         hosts_path.write_text("".join(f"{name} {name.split('-')[0]} {self.addresses[name]}\n" for name in names))
         run_seawall(
@@ -41,7 +42,9 @@ class AgentSite:
         rules_path = self.cluster_directory / "rules.toml"
         rules_path.write_text(re.sub(r'^(udp|tcp) = ".*"', r'\1 = "20s"', rules_path.read_text(), flags=re.MULTILINE))
         self.lab = Namespace(directory, cleanup)
-        self.lab.run_script(f"ip link add bridge0 up type bridge; ip address add {LAB_ADDRESS}/16 dev bridge0")
+        # By default a bridge takes the lowest MAC address of its ports, and that port reaches the lab without it.
+        self.lab.run_script(f"ip link add bridge0 address {LAB_MAC_ADDRESS} up type bridge")
+        self.lab.run_script(f"ip address add {LAB_ADDRESS}/16 dev bridge0")
         self.machines = {name: Namespace(directory, cleanup) for name in names}
         for name, machine in self.machines.items():
             self.lab.connect_peer(name, machine, [f"{self.addresses[name]}/16"])

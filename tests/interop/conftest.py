@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from local_cluster import SEAWALL
 from routed_site import RoutedSite
+from wide_site import WideSite
 
 
 @pytest.fixture(autouse=True)
@@ -16,9 +17,11 @@ def require_namespaces() -> None:
 
 
 @pytest.fixture
-def site(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[RoutedSite]:
+def site(request: pytest.FixtureRequest, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[RoutedSite]:
+    """An indirect parameter "bird" or "frr" selects a WideSite with that daemon."""
+    daemon = getattr(request, "param", None)
     monkeypatch.setenv("PATH", str(SEAWALL.parent), prepend=os.pathsep)  # For deploy/router/tunnels.
     with contextlib.ExitStack() as cleanup:
-        yield RoutedSite(tmp_path, cleanup)
+        yield WideSite(tmp_path, cleanup, daemon) if daemon else RoutedSite(tmp_path, cleanup)
     for path in sorted(tmp_path.glob("**/*.log")):
         print(f"--- {path.name} ---\n{path.read_text(errors='replace')[-1500:]}")

@@ -115,10 +115,12 @@ def build_spoofed_datagram(server: str, protocol: int, source_port: int, port: i
 def send_flood(tunnel_address: str, tcp_server: str, udp_server: str) -> None:
     """Runs on the router and sends into its tunnel: SYNs at three times the budget, invalid UDP, and reflection.
 
+    With an empty `tunnel_address` it runs behind an uplink instead, and sends plain IP packets.
     Each UDP service gets 750 packets per second, and a filter needs a fifth of them to detect the flood.
     The router hashes each sender to a random filter, so 512 senders give each filter 33% with a deviation of 2%.
     """
     senders = itertools.cycle([socket.socket(type=socket.SOCK_DGRAM) for _ in range(512)])
+    raw_socket = socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_RAW)
     os.nice(-15)  # Otherwise the nodes, which raise their priority, starve the flood on busy cores.
     start_time = time.monotonic()
     for round_index in itertools.count():
@@ -131,7 +133,11 @@ def send_flood(tunnel_address: str, tcp_server: str, udp_server: str) -> None:
             with contextlib.suppress(
                 OSError
             ):  # No route, while a stall of the whole machine has every BFD session down.
-                next(senders).sendto(build_spoofed_datagram(*packet), (tunnel_address, 4789))
+                datagram = build_spoofed_datagram(*packet)
+                if tunnel_address:
+                    next(senders).sendto(datagram, (tunnel_address, 4789))
+                else:
+                    raw_socket.sendto(datagram[len(ENCAPSULATION) :], (packet[0], 0))
         if round_index % 10 == 0:
             time.sleep(max(0.0, start_time + round_index / FLOOD_ROUNDS_PER_SECOND - time.monotonic()))
 

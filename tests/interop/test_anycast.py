@@ -1,12 +1,11 @@
-"""The announcements of deploy/router/anycast.conf, as a BGP neighbour receives them."""
+"""The announcements of `seawall router-config --anycast`, as a BGP neighbour receives them."""
 
 import os
 import re
 import signal
-from pathlib import Path
 
 from local_cluster import wait_until
-from routed_site import ROUTER_FILES, RoutedSite
+from routed_site import RoutedSite
 
 PREFERRED = {"198.51.100.0/25", "198.51.100.128/25", "2001:db8:5ea::/49", "2001:db8:5ea:8000::/49"}
 BACKUP = {"198.51.100.0/24", "2001:db8:5ea::/48"}
@@ -23,16 +22,16 @@ NEIGHBOUR_CONFIGURATION = """
 
 
 def test_a_site_announces_by_the_health_of_its_filters(site: RoutedSite) -> None:
+    site.router_settings = """asn = 64496
+        health_routes = "static"
+        upstream_neighbours = [{ address = "203.0.113.7", asn = 64511 }]"""
     site.deploy_seawall("enforce")
     (site.directory / "neighbour.conf").write_text(NEIGHBOUR_CONFIGURATION)
     neighbour_socket = site.directory / "neighbour.socket"
     site.internet.start_process("neighbour", "bird", "-f", "-c", "neighbour.conf", "-s", neighbour_socket.name)
     wait_until(neighbour_socket.exists)
-    configuration: Path = site.directory / "site.conf"
-    configuration.write_text((ROUTER_FILES / "bird.conf").read_text() + f'include "{ROUTER_FILES}/anycast.conf";\n')
-    assert "Reconfigur" in site.router.run_command(
-        "birdc", "-s", site.directory / "bird.socket", f'configure "{configuration}"'
-    )
+    site.write_router_config("--anycast")
+    assert "Reconfigur" in site.router.run_command("birdc", "-s", site.directory / "bird.socket", "configure")
 
     def list_received_prefixes() -> set[str]:
         routes = site.internet.run_command("birdc", "-s", neighbour_socket, "show route")

@@ -4,10 +4,11 @@ import os
 import re
 import signal
 
+import pytest
 from applications import Client, start_clients, start_peer, start_servers
 from local_cluster import wait_until
 from namespace import Process
-from routed_site import ROUTER_FILES, SERVICES, TCP_SERVER, TUNNEL_ADDRESSES, UDP_SERVER, RoutedSite
+from routed_site import SERVICES, TCP_SERVER, TUNNEL_ADDRESSES, UDP_SERVER, RoutedSite
 
 
 def require_progress(clients: dict[str, Client]) -> None:
@@ -44,11 +45,13 @@ def get_proofs_by_client(site: RoutedSite, clients: dict[str, Client]) -> dict[s
 
 
 def start_flood(site: RoutedSite) -> Process:
-    flood = start_peer(site.router, "flood", "send_flood", TUNNEL_ADDRESSES["filter"], TCP_SERVER, UDP_SERVER)
+    host, tunnel_address = (site.internet, "") if site.is_routed else (site.router, TUNNEL_ADDRESSES["filter"])
+    flood = start_peer(host, "flood", "send_flood", tunnel_address, TCP_SERVER, UDP_SERVER)
     site.wait_until_every_filter_drops("invalid_first_packet")
     return flood
 
 
+@pytest.mark.parametrize("site", [None, "frr"], ids=["bird-vxlan", "frr-routed"], indirect=True)
 def test_clients_join_during_a_flood_and_survive_a_crash_and_an_upgrade(site: RoutedSite) -> None:
     teeworlds_server = start_servers(site)
     site.deploy_seawall("enforce")
@@ -83,7 +86,7 @@ def test_clients_join_during_a_flood_and_survive_a_crash_and_an_upgrade(site: Ro
     late_client = start_peer(site.internet, "late-client", "connect_tcp", TCP_SERVER)
     require_progress({"tcp": clients["tcp"], "turn": clients["turn"]})
     assert late_client.read_log() == ""
-    site.router.run_command(ROUTER_FILES / "tunnels", "restore")
+    site.run_tunnels("restore")
     wait_until(lambda: late_client.read_log().startswith("0\n"))
 
 

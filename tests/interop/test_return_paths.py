@@ -1,6 +1,5 @@
 """Where the filters' output goes on a site with two routers. routed_site.py draws the network of each."""
 
-import re
 import select
 import socket
 import time
@@ -11,6 +10,7 @@ from linked_cluster import open_socket
 from local_cluster import wait_until
 from namespace import Namespace
 from routed_site import IPV6_SERVER, ROUTER_FILES, TUNNEL_ADDRESSES, UDP_SERVER, RoutedSite
+from routing_daemons import start_bird
 
 FILTER_NAMES = ("filter-1", "filter-2", "filter-3")
 
@@ -29,8 +29,7 @@ def deploy_two_routers(
     site.deploy_seawall("enforce", "--router=192.0.2.2" + ("=192.0.2.1:4789" if uses_first_router else ""))
     directory = site.directory / "second-router"
     directory.mkdir()
-    for name in ("bird.conf", "tunnels"):
-        (directory / name).write_text(re.sub(r"192\.0\.2\.1\b", "192.0.2.2", (ROUTER_FILES / name).read_text()))
+    site.run_seawall("router-config", directory, "--format=bird", "--router=192.0.2.2")
     second = RoutedSite(directory, site.cleanup)
     site.router.connect_peer("second", second.router, [], mtu=1600)
     second.router.run_script("ip address flush dev scrub; ip address add 192.0.2.2/24 dev scrub")
@@ -39,7 +38,7 @@ def deploy_two_routers(
     second.router.run_script(second_router_script)
     for verb in ("create", "divert"):
         second.router.run_command("bash", directory / "tunnels", verb)
-    second.router.start_process("bird", "nice", "-n", -15, "bird", "-f", "-c", "bird.conf", "-s", "bird.socket")
+    start_bird(second.router, directory / "bird.conf")
     second.wait_until_routed()
     return open_path(second.internet, site.servers if uses_first_router else second.servers, server_address)
 

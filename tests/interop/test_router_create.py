@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from pathlib import Path
 
 import pytest
 from routed_site import IPV6_SERVER, ROUTER_FILES, TUNNEL_ADDRESSES, UDP_SERVER, RoutedSite
@@ -13,6 +14,7 @@ from router_setup import (
     receive_until,
     write_edited_script,
 )
+from routing_daemons import start_frr
 
 
 @pytest.mark.parametrize(
@@ -101,3 +103,14 @@ def test_create_adds_only_the_tunnels_and_the_ipv4_address_of_commit_1fad856(sit
     expected_addresses = list_addresses() | {"filters": ["169.254.0.1"], "trackers": []}
     site.router.run_command(ROUTER_FILES / "tunnels", "create")
     assert list_addresses() == expected_addresses
+
+
+def test_divert_refuses_ipv6_prefixes_while_zebra_deletes_changed_routes(site: RoutedSite) -> None:
+    start_frr(site.router, Path("/dev/null"), zebra_options=())
+    site.router.run_command(ROUTER_FILES / "tunnels", "create")
+    result = subprocess.run(site.router.wrap_command(ROUTER_FILES / "tunnels", "divert"), capture_output=True)
+    assert result.returncode == 1
+    assert b"add it to zebra_options" in result.stderr
+    assert "to 198.51.100.0/24 iif uplink" not in site.router.run_command("ip", "rule")
+    site.router.run_command("bash", write_edited_script(site, protected_prefixes="(198.51.100.0/24)"), "divert")
+    assert "to 198.51.100.0/24 iif uplink" in site.router.run_command("ip", "rule")

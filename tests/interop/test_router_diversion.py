@@ -46,7 +46,7 @@ def test_restore_ends_every_diversion_and_may_be_repeated(site: RoutedSite) -> N
 
 def test_diverted_traffic_is_discarded_until_the_tunnel_device_is_up_again(site: RoutedSite) -> None:
     filter_socket = open_tunnel_endpoint(site, create_node(site), "filter")
-    site.start_bird()
+    site.start_routing_daemon()
     site.router.run_command(ROUTER_FILES / "tunnels", "divert")
     for client, server in zip(CLIENT_ADDRESSES, (UDP_SERVER, IPV6_SERVER), strict=True):
         selector = f"{server} from {client} iif uplink"
@@ -75,7 +75,7 @@ def divert_prefixes(site: RoutedSite, prefixes: str) -> None:
 
 
 def test_divert_applies_every_edit_of_the_prefixes(site: RoutedSite) -> None:
-    site.start_bird()
+    site.start_routing_daemon()
     for prefixes, expected_servers in (
         (NARROW_PREFIXES, []),
         (WIDE_PREFIXES, [UDP_SERVER, IPV6_SERVER]),
@@ -87,7 +87,7 @@ def test_divert_applies_every_edit_of_the_prefixes(site: RoutedSite) -> None:
 
 
 def test_nested_prefixes_may_be_listed_in_any_order(site: RoutedSite) -> None:
-    site.start_bird()
+    site.start_routing_daemon()
     for prefixes in (f"{NARROW_PREFIXES} {WIDE_PREFIXES}", f"{WIDE_PREFIXES} {NARROW_PREFIXES}"):
         divert_prefixes(site, prefixes)
         assert list_diverted_servers(site) == [UDP_SERVER, IPV6_SERVER]

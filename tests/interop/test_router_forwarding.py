@@ -14,7 +14,7 @@ from router_setup import NODE_ADDRESS, TIMEOUT_SECONDS, bind_socket, create_node
 
 def test_an_icmpv6_error_for_a_filtered_packet_has_a_public_source(site: RoutedSite) -> None:
     node = create_node(site)
-    site.start_bird()
+    site.start_routing_daemon()
     site.router.run_script(f"ip route add {IPV6_SERVER} dev servers mtu lock 1280")
     node.run_script("ip link add tunnel up type vxlan id 1 remote 192.0.2.1 dstport 4789")
     receiver = open_socket(site.internet, socket.AF_INET6, socket.SOCK_RAW, socket.IPPROTO_ICMPV6)

@@ -33,9 +33,12 @@ void add_run(CampaignResult& campaign, uint64_t seed, const RunResult& run) {
 }  // namespace
 
 Scenario make_campaign_scenario(const CampaignOptions& options, uint64_t seed) {
-  if (options.has_sites) return generate_site_scenario(seed);
-  const Scenario scenario = generate_scenario(seed, options.pattern);
-  return options.is_extended ? extend_scenario(scenario, /*may_replace_faults=*/options.pattern.empty()) : scenario;
+  Scenario scenario = options.has_sites ? generate_site_scenario(seed) : generate_scenario(seed, options.pattern);
+  if (options.is_extended && !options.has_sites) {
+    scenario = extend_scenario(scenario, /*may_replace_faults=*/options.pattern.empty());
+  }
+  scenario.forwards_queries = (options.is_extended || options.has_sites) && seed % 2 == 1;
+  return scenario;
 }
 
 CampaignResult run_campaign(const CampaignOptions& options) {

@@ -17,6 +17,7 @@ void ExpiryChecker::on_event(const Node& node, const replication::Event& event) 
   using enum replication::EventKind;
   constexpr Duration kShortLoadDuration = 300ms;  // A fifth of a turnover of the background sessions.
   const NodeId id = node.get_id();
+  update_loaded_nodes(id, event.kind);
   std::optional<Duration>& start_time = load_start_times_.at(id);
   if (start_time && world_.get_time() > *start_time + kShortLoadDuration) excused_nodes_[id] = true;
   if (event.kind == kSnapshotStarted && !start_time) start_time = world_.get_time();
@@ -25,6 +26,19 @@ void ExpiryChecker::on_event(const Node& node, const replication::Event& event) 
   const uint64_t dropped_count = event.value;
   if (dropped_count == 0) excused_nodes_[id] = true;
   if (!excused_nodes_[id]) world_.report_finding(Finding::kEarlyExpiry, "node {} {}", id, event.description);
+}
+
+bool ExpiryChecker::is_table_loaded() const {
+  return (loaded_nodes_ & world_.select_nodes(&Node::is_voter)).count() >= 2 &&
+         (loaded_nodes_ & world_.select_nodes(&Node::is_filter)).any();
+}
+
+void ExpiryChecker::update_loaded_nodes(NodeId id, replication::EventKind kind) {
+  using enum replication::EventKind;
+  if (kind == kSnapshotStarted && world_.get_time() <= world_.fault_history.quiet_time) loaded_nodes_[id] = false;
+  if (kind != kVerified) return;
+  if (!is_table_loaded()) load_end_time_ = world_.get_time();
+  loaded_nodes_[id] = true;
 }
 
 void ExpiryChecker::check_removal(const Node& node, size_t index, const TableSample& previous) {
@@ -44,7 +58,11 @@ void ExpiryChecker::check_removal(const Node& node, size_t index, const TableSam
 
 void ExpiryChecker::check_lateness(const Node& node) {
   const Duration activity_limit = world_.get_time() - 2 * rules_.get_timeout_max() - 2s;
-  if (world_.fault_history.quiet_time >= activity_limit) return;
+  Duration fault_end_time = world_.fault_history.quiet_time;
+  if (world_.scenario.excuses_load_duration) {
+    fault_end_time = is_table_loaded() ? std::max(fault_end_time, load_end_time_) : kForever;
+  }
+  if (fault_end_time >= activity_limit) return;
   for_each_index(node.get_sample().visible, [&](size_t index) {
     const SessionRecord& record = registry_.get_record(index);
     // Under pressure an insert can wait for room, and the timeout then counts from the insertion.
@@ -53,7 +71,7 @@ void ExpiryChecker::check_lateness(const Node& node) {
     world_.report_finding(Finding::kLateExpiry,
                           "node {} still holds session {}; its last packet was at {} ms, the last fault at {} ms{}",
                           node.get_id(), index, to_milliseconds(record.last_packet_time),
-                          to_milliseconds(world_.fault_history.quiet_time), world_.format_cluster());
+                          to_milliseconds(fault_end_time), world_.format_cluster());
   });
 }
 

@@ -64,6 +64,10 @@ void FaultInjector::on_step() {
 void FaultInjector::on_event(const Node& node, const replication::Event& event) {
   if (event.kind == replication::EventKind::kDiverged && world_.fault_history.has_corruption) {
     world_.fault_history.record_detection(world_.get_time());
+    // A starting voter discards an image that it wrote from its corrupted table.
+    if (!node.has_served() && world_.fault_history.corrupted_nodes[node.get_id()]) {
+      world_.fault_history.lost_disk_nodes[node.get_id()] = true;
+    }
   }
   // A dead node is detected when it is declared lost, or when a recovery view stops waiting for it.
   const NodeMask dead_nodes = world_.scenario.get_nodes() & ~world_.select_nodes(&Node::is_alive);
@@ -236,6 +240,7 @@ bool FaultInjector::corrupt_table(Node& node, Random& random) {
   for (size_t attempt = 0; attempt < kSessionCount; ++attempt) {
     if (const size_t index = random.draw_index(kSessionCount); candidates[index]) {
       node.corrupt_entry(index);
+      world_.fault_history.corrupted_nodes[node.get_id()] = true;
       return true;
     }
   }
@@ -248,6 +253,7 @@ bool FaultInjector::flip_bits(Node& node, Random& random) {
   bool has_effect = false;
   for_each_index(node.get_sample().live & SessionMask(random.draw_bits()),
                  [&](size_t index) { has_effect |= node.flip_address_bit(index, random.draw_index(64)); });
+  if (has_effect) world_.fault_history.corrupted_nodes[node.get_id()] = true;
   return has_effect;
 }
 

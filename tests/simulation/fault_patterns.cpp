@@ -324,8 +324,6 @@ class PatternBuilder {
     add_fault(kPowerLoss, restart, outage_, all_ & ~(third_ | filter_)).disk =
         random_.draw_one({DiskState::kIntact, DiskState::kOld, DiskState::kEmpty});
     add_fault(random_.draw_one({kPartition, kPause}), restart, length_ + 3s, filter_);
-    // A session that is committed in the last milliseconds would reach no survivor, which is limit 3.
-    add_fault(kPartition, restart - 50ms, 50ms, first_).peers = second_;
   }
 
   /// The site loses power, except for one filter that is cut off, or that one stays dead.

@@ -27,7 +27,11 @@ bool FilterUsage::returns_as_last_filter(const Node& filter) const {
 }
 
 std::optional<Finding> FilterUsage::classify_clock_stop(const Node& filter) const {
-  if (!filter.has_unnoticed_clock_stop()) return std::nullopt;
+  for (size_t router = 0; router < world_.scenario.router_count; ++router) {
+    if (compute_state(filter, router) >= State::kDegraded && !filter.has_unnoticed_clock_stop(router))
+      return std::nullopt;
+  }
+  if (!filter.has_unnoticed_clock_stop(0) && !filter.has_unnoticed_clock_stop(1)) return std::nullopt;
   const Duration detection_end = filter.get_clock_stop_start() + world_.scenario.detection_time;
   // A filter without a router link gets no packet, except those on their way.
   const bool is_undetected = world_.get_time() < std::max(detection_end, filter.get_router_cut_end());
@@ -60,6 +64,7 @@ void FilterUsage::on_step() {
     for (size_t router = 0; router < world_.scenario.router_count; ++router) {
       signalled = std::max(signalled, router_.get_signalled_health(router, id));
       states_[id] = std::max(states_[id], compute_state(node, router));
+      if (router_.get_known_health(router, id) == Health::kDown) router_down_times_[id][router] = world_.get_time();
     }
     if (known == Health::kDown && std::exchange(down_times_[id], world_.get_time()) + 1ms < world_.get_time())
       down_start_times_[id] = world_.get_time();

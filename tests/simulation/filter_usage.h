@@ -24,6 +24,9 @@ class FilterUsage final : public Observer {
   [[nodiscard]] State get_state(const Node& filter) const { return states_.at(filter.get_id()); }
   [[nodiscard]] bool takes_traffic(const Node& filter) const { return get_state(filter) >= State::kDegraded; }
   [[nodiscard]] Duration get_down_time(const Node& filter) const { return down_times_.at(filter.get_id()); }
+  [[nodiscard]] Duration get_down_time(const Node& filter, size_t router) const {
+    return router_down_times_.at(filter.get_id()).at(router);
+  }
   /// Returns true if `filter` has just come into use after 0.5 s without a router, while all other filters are down.
   [[nodiscard]] bool returns_as_last_filter(const Node& filter) const;
   /// Returns a node that `filter` could reach, and that was a holder, throughout the last `duration`.
@@ -45,6 +48,8 @@ class FilterUsage final : public Observer {
   std::array<Duration, kNodeCapacity> down_times_{};
   /// The start of that period.
   std::array<Duration, kNodeCapacity> down_start_times_{};
+  /// The last time at which each router had no BFD session with each filter.
+  std::array<std::array<Duration, kRouterCapacity>, kNodeCapacity> router_down_times_{};
   /// The last time at which each filter's replication thread ran, plus any later stop of its clock.
   std::array<Duration, kNodeCapacity> running_times_{};
   /// The end of the last stall in which the filter was out of use, and either signalled so or had been stalled for 250

@@ -90,15 +90,13 @@ const Node* ForwardingChecker::find_holder(const Node& filter, size_t index) con
 
 bool ForwardingChecker::is_loading_after_isolation(const Node& filter, size_t index) const {
   // A filter replaces another only at the routers with which it has a session.
-  const auto can_replace = [&](const Node& node) {
+  const auto get_forwarding_time = [&](const Node& node) {
+    Duration time = std::max(registry_.get_holding_time(node, index), usage_.get_down_time(node));
     for (size_t router = 0; router < world_.scenario.router_count; ++router) {
       const bool uses_filter = router_.get_nodes_in_use(router, true)[filter.get_id()];
-      if (uses_filter && router_.get_known_health(router, node.get_id()) == Health::kDown) return false;
+      if (uses_filter) time = std::max(time, usage_.get_down_time(node, router));
     }
-    return usage_.takes_traffic(node);
-  };
-  const auto get_forwarding_time = [&](const Node& node) {
-    return can_replace(node) ? std::max(registry_.get_holding_time(node, index), usage_.get_down_time(node)) : kForever;
+    return usage_.takes_traffic(node) ? time : kForever;
   };
   const Isolation& isolation = isolations_.at(filter.get_id());
   return filter.is_loading() &&

@@ -258,8 +258,8 @@ bool Node::is_loading() const {
          world_.get_reachable_time(*this, world_.nodes.at(process_->donor)) > request_time;
 }
 
-bool Node::has_unnoticed_clock_stop() const {
-  return (!is_clock_stop_noticed_ || unaware_routers_.any()) && has_recent_clock_stop();
+bool Node::has_unnoticed_clock_stop(size_t router) const {
+  return (!is_clock_stop_noticed_ || unaware_routers_[router]) && has_recent_clock_stop();
 }
 
 bool Node::has_recent_clock_stop() const {

@@ -76,10 +76,11 @@ class Node final : private replication::Environment {
   /// The table as of its last change in digest or clock. Empty if the process is absent.
   [[nodiscard]] const TableSample& get_sample() const { return sample_; }
   [[nodiscard]] bool has_session(size_t index) const;
+  [[nodiscard]] bool is_displaced() const { return process_ && process_->lease.is_displaced; }
   /// Whether a lease from before a pause with a stopped clock may still seem valid.
   [[nodiscard]] bool has_recent_clock_stop() const;
   /// The same, if the pause failed no ready session.
-  [[nodiscard]] bool has_unnoticed_clock_stop() const;
+  [[nodiscard]] bool has_unnoticed_clock_stop(size_t router) const;
   [[nodiscard]] Duration get_clock_stop_end() const { return clock_stopped_until_; }
   [[nodiscard]] Duration get_clock_stop_start() const { return clock_stop_start_; }
   [[nodiscard]] Duration get_router_cut_end() const { return std::ranges::max(router_cut_until); }
@@ -153,6 +154,7 @@ class Node final : private replication::Environment {
   void append_to_image(replication::ImageId image, replication::SharedBytes record) override;
   void store_last_insert(const replication::Version& version) override { disk.unsynced_last_insert = version; }
   void commit_image(replication::ImageId image) override;
+  void sync_images() override;
   void close_image(replication::ImageId image) override;
   [[nodiscard]] size_t get_disk_queued_bytes() const override { return disk.get_queued_bytes(); }
   void publish_lease(const replication::Lease& lease) override { process_->lease = lease; }

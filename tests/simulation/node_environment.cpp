@@ -88,6 +88,10 @@ void Node::commit_image(ImageId image) {
   disk.enqueue_write(0, [image](NodeDisk::Stores& stores) { stores.images.commit_image(image); });
 }
 
+void Node::sync_images() {
+  disk.enqueue_write(0, [](NodeDisk::Stores& stores) { stores.images.sync_images(); });
+}
+
 void Node::close_image(ImageId image) {
   disk.enqueue_write(0, [image](NodeDisk::Stores& stores) { stores.images.close_image(image); });
 }

@@ -23,8 +23,10 @@ void RevivalChecker::on_table_sampled(const Node& node, const TableSample& previ
       expired_[index] = false;
       return;
     }
-    world_.report_finding(Finding::kRevivedSession, "node {} has session {} again; its last packet was at {} ms",
-                          node.get_id(), index, to_milliseconds(registry_.get_record(index).last_packet_time));
+    const bool was_corrupted = corrupted_ticks_[index] == expired_ticks_[index];
+    world_.report_finding(was_corrupted ? Finding::kExceptionDamagedMemory : Finding::kRevivedSession,
+                          "node {} has session {} again; its last packet was at {} ms", node.get_id(), index,
+                          to_milliseconds(registry_.get_record(index).last_packet_time));
   });
   // A node that has caught up in this step has expired sessions long after the others.
   if (health_change_times_.at(node.get_id()) == world_.get_time()) return;
@@ -39,6 +41,10 @@ void RevivalChecker::on_table_sampled(const Node& node, const TableSample& previ
     expired_[index] = true;
     expired_ticks_[index] = previous.values[index].active_until;
   });
+}
+
+void RevivalChecker::on_entry_corrupted(const Node& node, size_t index) {
+  corrupted_ticks_[index] = node.get_sample().values[index].active_until;
 }
 
 void RevivalChecker::on_event(const Node& node, const replication::Event& event) {

@@ -1,5 +1,7 @@
 #include "tests/simulation/router.h"
 
+#include "replication/model/timing.h"
+
 namespace seawall::simulation {
 
 using replication::Health;
@@ -46,6 +48,22 @@ void Router::on_step() {
   }
 }
 
+void Router::forward_query(const Node& filter, size_t router) {
+  const auto is_linked = [&](const Node& node) {
+    return node.are_workers_running() && world_.get_time() >= node.router_cut_until.at(router);
+  };
+  if (!filter.is_displaced() || !is_linked(filter) || world_.get_time() % replication::kPollInterval != 0ms) return;
+  NodeMask filters = get_nodes_in_use(router, true);
+  if (world_.scenario.site_delays)
+    filters &= world_.scenario.get_site_nodes(world_.scenario.nodes[filter.get_id()].site);
+  const std::optional<size_t> id = select_node(filters, world_.get_time() / replication::kPollInterval);
+  if (!id) return;
+  const Node& other = world_.nodes[*id];
+  if (is_linked(other) && other.get_health() != Health::kDown && !other.is_displaced()) {
+    paths_[filter.get_id()][router].answer_time = world_.get_time();
+  }
+}
+
 void Router::advance_path(Node& node, size_t router, replication::Routing& routing) {
   const Duration now = world_.get_time();
   const bool is_cut = now < node.router_cut_until.at(router);
@@ -63,6 +81,10 @@ void Router::advance_path(Node& node, size_t router, replication::Routing& routi
   routing.ready_routers |= agreed_health == Health::kReady ? bit : 0;
   routing.usable_routers |= agreed_health != Health::kDown ? bit : 0;
   routing.may_have_stale_session |= path.is_stale;
+  if (world_.scenario.forwards_queries) forward_query(node, router);
+  if (now < path.answer_time + replication::kPeerTimeout) {
+    routing.routers_with_other_filter = routing.routers_with_other_filter.value_or(0) | bit;
+  }
   // A running node signals a withdrawal at once. Only its silence takes the detection time to notice.
   const bool is_silent = is_cut || !node.are_workers_running() || path.is_stale;
   const Duration withdrawal_delay_max = is_silent ? world_.scenario.detection_time + 30ms : kWithdrawalDelayMax;

@@ -45,10 +45,14 @@ class Router final : public Observer {
     replication::Health failed_health = replication::Health::kDown;
     /// The router has the `ready` session of a process that has ended.
     bool is_stale = false;
+    /// When another filter last answered a query of this node.
+    Duration answer_time = -kForever;
   };
 
   /// Adds the node's view of its sessions with `router` to `routing`.
   void advance_path(Node& node, size_t router, replication::Routing& routing);
+  /// Does what RouterProbe does on a displaced filter, and on the filter that `router` selects for its query.
+  void forward_query(const Node& filter, size_t router);
 
   World& world_;
   Random random_;

@@ -129,7 +129,10 @@ void RuleChecker::on_event(const Node& node, const replication::Event& event) {
   }
 }
 
-std::optional<Finding> RuleChecker::find_known_limit(uint64_t version) const { return versions_.at(version).limit; }
+std::optional<Finding> RuleChecker::find_known_limit(uint64_t version) const {
+  // A scenario that bounds the age of lost sessions has a surviving holder, so it may lose no rule set.
+  return world_.scenario.lost_session_age_max == kForever ? versions_.at(version).limit : std::nullopt;
+}
 
 const Node* RuleChecker::find_newer_node(const Node& filter) const {
   return usage_.find_reachable_holder(filter, kActivationDelayMax, [&](const Node& node) {

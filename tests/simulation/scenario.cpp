@@ -82,11 +82,12 @@ std::string format_scenario(const Scenario& scenario) {
   }
   text += fmt::format(
       "\n  timeouts={},{} changes_timeouts={:d} pressure={:d} skips_warm_up={:d} mirror_loss={}% adopts={:d} "
-      "link_delay={} bulk_delay={} ring={} chunk={} warm={:d} routers={} restores={:d}\n",
+      "link_delay={} bulk_delay={} ring={} chunk={} warm={:d} routers={} restores={:d} queries={:d}\n",
       to_milliseconds(scenario.timeouts[0]), to_milliseconds(scenario.timeouts[1]), scenario.changes_timeouts,
       scenario.has_pressure, scenario.skips_warm_up, scenario.mirror_loss_percent, scenario.adopts_sessions,
       to_milliseconds(scenario.link_delay_max), to_milliseconds(scenario.bulk_message_duration), scenario.ring_bytes,
-      scenario.chunk_bytes, scenario.retains_memory, scenario.router_count, scenario.ends_with_restore);
+      scenario.chunk_bytes, scenario.retains_memory, scenario.router_count, scenario.ends_with_restore,
+      scenario.forwards_queries);
   for (const Fault& fault : scenario.faults) text += "  " + format_fault(fault) + "\n";
   return text;
 }

@@ -119,6 +119,8 @@ struct Scenario {
   std::vector<SessionPlan> sessions;
   bool skips_warm_up = false;
   size_t router_count = 1;
+  /// The routers forward the queries of a displaced filter to a filter in use.
+  bool forwards_queries = false;
   /// A fault waits until its nodes run, and starts without a trigger that does not occur, instead of having no effect.
   bool postpones_faults = false;
   /// After the faults, the operator restores the site even if it could recover.
@@ -157,6 +159,10 @@ struct Scenario {
   /// If set, the faults are mild enough that filters that they do not target must stay ready, and every flow must be
   /// established within this time of its submission.
   std::optional<Duration> establishment_delay_max;
+  /// Limit 3 excuses only a session that lost its last holder within this time of its establishment.
+  Duration lost_session_age_max = kForever;
+  /// If false, P5's late bound counts from a restart, and not from the end of the load that follows it.
+  bool excuses_load_duration = true;
 
   [[nodiscard]] size_t get_max_sessions() const {
     return has_pressure ? 20 : 2 * kSessionCount + background_session_count * 11 / 10;

@@ -37,7 +37,8 @@ std::optional<Finding> SessionRegistry::find_known_limit(size_t index) const {
     return record.synced_voters[node.get_id()] &&
            (disk_fault_nodes.none() || (node.is_alive() && !disk_fault_nodes[node.get_id()]));
   };
-  if (record.is_orphaned && std::ranges::none_of(world_.nodes, has_intact_disk)) {
+  if (record.is_orphaned && record.orphaned_time - record.establishment_time <= world_.scenario.lost_session_age_max &&
+      std::ranges::none_of(world_.nodes, has_intact_disk)) {
     return Finding::kLimitStateLost;
   }
   return record.is_abandoned ? std::optional(Finding::kExceptionForcedRecovery) : std::nullopt;
@@ -62,9 +63,8 @@ void SessionRegistry::on_packet_seen(const Node& node, size_t index) {
   protected_[index] = is_protected(index);
   record.last_packet_time = world_.get_time();
   const size_t timeout_class = make_session_entry(index).value.timeout_class;
-  // A thinned mirror may omit the packets that follow a copy. A power loss can lose a longer timeout that covered them.
-  const bool is_thinned = !node.is_filter() && !world_.scenario.changes_timeouts;
-  const Duration omitted_until = world_.get_time() + (is_thinned ? replication::kMirrorGapMax : 0ms);
+  // A thinned mirror may omit the packets that follow a copy.
+  const Duration omitted_until = world_.get_time() + (node.is_filter() ? 0ms : replication::kMirrorGapMax);
   record.protected_until = std::max(record.protected_until, omitted_until + rules_.get_timeout_min(timeout_class));
 }
 
@@ -134,6 +134,7 @@ void SessionRegistry::on_process_stopped(const Node& node) {
     }
     if (!is_protected(index) || get_holders(index).any()) return;
     if (std::exchange(record.is_orphaned, true)) return;
+    record.orphaned_time = world_.get_time();
     record.synced_voters = world_.select_nodes([&](const Node& voter) {
       return voter.is_voter() && record.replicated_times &&
              world_.get_time() > record.replicated_times->at(voter.get_id()) + compute_durability_delay(record, voter);

@@ -28,6 +28,7 @@ struct SessionRecord {
   std::array<Duration, kNodeCapacity> pause_durations{};
   /// At some moment no process that had served held the session.
   bool is_orphaned = false;
+  Duration orphaned_time{};
   /// The voters that had by then held it for long enough to have it on disk.
   NodeMask synced_voters;
   /// The operator forced a recovery that could reach no holder.

@@ -52,7 +52,11 @@ void VersionChecker::on_event(const Node& node, const replication::Event& event)
 }
 
 void VersionChecker::on_entry_corrupted(const Node& node, size_t index) {
-  const Tick tick = node.get_sample().tick + 3;
+  // The sample's tick can be stale, because a batch of ticks alone changes no digest.
+  const replication::Status status = node.get_status();
+  world_.write_trace(node.get_id(), "has session {} corrupted at version {} and tick {}; its sample has tick {}", index,
+                     format_version(status.version), status.tick.value, node.get_sample().tick.value);
+  const Tick tick = status.tick + 3;
   Tick& detection_tick = detection_ticks_.try_emplace(index, tick).first->second;
   detection_tick = std::max(detection_tick, tick);
 }

@@ -30,8 +30,10 @@ struct FaultHistory {
   NodeMask targeted_nodes;
   Duration last_start_time{};
   NodeMask disk_fault_nodes;
-  /// The subset whose disk was replaced or damaged, and not only full or slow.
+  /// The nodes whose disk was replaced, damaged or holds a corrupted table, and was not only full or slow.
   NodeMask lost_disk_nodes;
+  /// The nodes in whose memory an entry was corrupted.
+  NodeMask corrupted_nodes;
   /// The requests to force a recovery that have not ended.
   size_t forced_recovery_count = 0;
   bool has_corruption = false;

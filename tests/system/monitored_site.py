@@ -175,6 +175,19 @@ def flood_with_invalid_webhook(site: Site) -> None:
     wait_until(lambda: site.cluster.get_nodes()["tracker-1"]["counters"]["webhook_failures"] >= 3)
 
 
+def saturate_uplink(site: Site) -> None:
+    with (site.cluster.directory / "cluster.toml").open("a") as file:
+        file.write('\n[[uplink]]\nname = "transit"\ncapacity = "10 kbit/s"\n')
+    site.send_signal("tracker-1", signal.SIGKILL)  # The supervisor restarts it, and it reads the file.
+    repeat_session_packets(site, "filter-1")
+
+    def is_saturation_reported() -> bool:
+        site.repeat_fault()
+        return "the uplink transit is saturated" in site.cluster.run("status", expected_exit_code=None).stdout
+
+    wait_until(is_saturation_reported, 90)
+
+
 def break_feed(site: Site) -> None:
     with run_feed_server() as feed:
         feed.body = "198.18.0.1"

@@ -39,6 +39,7 @@ FAULTS = {
     faults.push_observe_mode: ["SeawallNotEnforcing"],
     faults.report_small_buffers: ["SeawallPortProblem"],
     faults.flood_with_invalid_webhook: ["SeawallUnderAttack", "SeawallWebhookFailing"],
+    faults.saturate_uplink: ["SeawallUplinkSaturated"],
     faults.break_feed: ["SeawallListOutdated"],
     faults.bypass_filter: ["SeawallBypassed"],
     faults.stop_last_filter: ["SeawallStopRefused"],

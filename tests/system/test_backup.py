@@ -1,5 +1,7 @@
 """The commands in docs/backup.md, also with symbolic links and optional secrets."""
 
+import contextlib
+import http.client
 import re
 import shutil
 import subprocess
@@ -8,7 +10,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from local_cluster import BUILD_DIRECTORY, REPOSITORY, LocalCluster
+from local_cluster import BUILD_DIRECTORY, REPOSITORY, LocalCluster, run_seawall
 from probe_network import Network
 from test_earlier_files import export_sessions
 from test_secrets import read_secrets
@@ -22,6 +24,36 @@ def run_documented_commands(heading: str, cluster: LocalCluster, working_directo
         if index == 1:
             cluster.start_supervisor()
         subprocess.run(["sh", "-uc", script], cwd=working_directory, env=environment, check=True, timeout=120)
+
+
+def get_token_status(cluster: LocalCluster, token: str) -> int:
+    """Returns the HTTP status of a request with `token`."""
+    address = tomllib.loads((cluster.directory / "cluster.toml").read_text())["node"][0]["admin_address"]
+    with contextlib.closing(http.client.HTTPConnection(address, timeout=60)) as connection:
+        connection.request("GET", "/v1/token", headers={"Authorization": f"Bearer {token}"})
+        return connection.getresponse().status
+
+
+def test_a_restore_revives_no_token_unless_it_is_told_to_keep_them(cluster: LocalCluster, tmp_path: Path) -> None:
+    cluster.run("rules", "add-server", "198.51.100.20", "udp/27015", "--name", "cs-1", "--tenant", "acme")
+    token = cluster.run("tokens", "create", "panel", "--tenant", "acme").stdout.strip()
+    assert get_token_status(cluster, token) == 200
+    run_documented_commands("Back up", cluster, tmp_path)
+    cluster.run("tokens", "revoke", "panel")
+    cluster.stop()
+    backup_rules = tomllib.loads((tmp_path / "backup/rules.toml").read_text())
+    rules_without_tokens = {key: value for key, value in backup_rules.items() if key != "token"}
+
+    output = run_seawall("restore", tmp_path / "backup", tmp_path / "kept", "--keep-tokens").stdout
+    assert "Named tokens kept: 1" in output
+    assert tomllib.loads((tmp_path / "kept/rules.toml").read_text()) == backup_rules
+    assert "Named tokens revoked: 1" in run_seawall("restore", tmp_path / "backup", tmp_path / "revoked").stdout
+
+    run_documented_commands("Restore", cluster, tmp_path)
+    assert get_token_status(cluster, token) == 401
+    assert tomllib.loads(cluster.run("rules", "show").stdout) == rules_without_tokens
+    new_token = cluster.run("tokens", "create", "panel", "--tenant", "acme").stdout.strip()
+    assert get_token_status(cluster, new_token) == 200
 
 
 def test_a_backup_restores_secrets_behind_a_symbolic_link(cluster: LocalCluster, tmp_path: Path) -> None:

@@ -42,6 +42,7 @@ CASES_BY_PROGRAM = {
     "admission_benchmark": "retrying_5k",
     "replication_benchmark": "/3/2/20/10/",
     "table_benchmark": "fill:83/ipv6:20/(hit:90|tracker:1|iter)",
+    "traffic_benchmark": "servers:900/",
 }
 
 

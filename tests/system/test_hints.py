@@ -5,7 +5,7 @@ import signal
 import time
 
 from local_cluster import pause_process, wait_until
-from site_network import build_udp
+from site_network import UDP, build_udp
 from traffic_case import Case
 
 PLAYER_COUNT = 50
@@ -32,6 +32,13 @@ def test_half_open_flows_and_ordinary_joins_cause_no_hints(create_cluster):
     with case.start_network() as network:
         time.sleep(5.5)  # Filters exchange their new flows for 5 s after they start.
         server = case.start_server(network)
+
+        def answer_after_mirroring(packet):
+            """The queues are sent one by one, so a preemption could otherwise delay a copy beyond its answer's."""
+            network.flush_send_queues()
+            server.handle_packet(packet)
+
+        network.handlers[UDP, server.endpoint] = answer_after_mirroring
         get_source, request = case.make_spoofed_sources(), case.protocol.build_request(b"1234")
         network.start_flood(500, lambda index: build_udp(get_source(index), server.endpoint, request))
         players = case.start_players(network, server, 20)

@@ -51,6 +51,7 @@ REDUCTIONS = {
     "single-attempt": Reduction(10),
     "slow-retry": Reduction(16),
     "table-exhaustion": Reduction(12, 0.2, SMALL_TABLE),
+    "uneven-sites": Reduction(6),
     "weak-quota-exhaustion": Reduction(
         10, 0.2, (("1_000_000", "200_000"), ("337_500", "67_500"), ("375_000", "75_000"))
     ),

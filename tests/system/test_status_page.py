@@ -111,6 +111,12 @@ def test_page_follows_nodes_and_drops_without_a_reload(cluster, browser):
         return bool(drops) and drops[0][1] != "0" and rows[-1][2] == "unreachable" and rows[0][4] == "1"
 
     wait_until(shows_the_fault_and_a_drop_rate)
+    assert read_table(browser, "drops")[0][3] == "no TCP stack sends this combination of flags"
+    assert "Rule version\n1" in browser.find_element("id", "totals").text
+    browser.execute_script("getSelection().selectAllChildren(document.querySelector('#nodes td'))")
+    update_time = browser.find_element("id", "connection").text
+    wait_until(lambda: browser.find_element("id", "connection").text != update_time)
+    assert browser.execute_script("return getSelection().toString()") == "tracker-1"
     browser.save_screenshot(str(BUILD_DIRECTORY / "status-page.png"))
     cluster.stop()
     wait_until(lambda: "does not answer" in browser.find_element("id", "protection").text)

@@ -1,6 +1,7 @@
 """`seawall upgrade --rollback` with added, skipped and hung nodes, and after unfinished attempts."""
 
 import contextlib
+import json
 import os
 import signal
 import subprocess
@@ -154,3 +155,17 @@ def test_retry_after_a_failed_rollback_fails_if_a_node_keeps_its_build(cluster: 
     restore_command = make_restart_command(cluster, f"""ln -sf '{binary}' run/"$SEAWALL_NODE".binary""")
     cluster.run("upgrade", "--rollback", "--restart-command", restore_command, *NO_SETTLING)
     assert get_field(cluster, "build") == builds
+
+
+def test_a_rollback_to_commit_6a3d1eb_is_refused_while_a_token_exists(cluster: LocalCluster, tmp_path: Path) -> None:
+    cluster.run("upgrade", "--binary", copy_as_another_build(tmp_path / "new"), *NO_SETTLING)
+    plan_path = cluster.directory / "run/upgrade.json"
+    plan = json.loads(plan_path.read_text())
+    for step in plan["steps"]:
+        step["previous_rule_format"] = 2  # As that commit reports.
+    plan_path.write_text(json.dumps(plan))
+    cluster.run("tokens", "create", "panel", "--scope", "servers:read")
+    process_ids = get_field(cluster, "pid")
+
+    assert "cannot read the setting token" in cluster.run("upgrade", "--rollback", expected_exit_code=1).stderr
+    assert get_field(cluster, "pid") == process_ids

@@ -228,6 +228,9 @@ struct TrafficSettings {
   /// card joins at most 64, so use it only to fit a whole site on one machine. See journal/lab-traffic.md.
   unsigned segments_per_batch = 64;
   Duration batch_interval = std::chrono::milliseconds(1);  ///< Each thread sends what is due once per interval.
+  /// Sends each batch's players after all its bursts, where they meet the fullest queue. That is the strictest order
+  /// for an overload, but it adds the lab's own timing to the added delay. See journal/lab-traffic.md.
+  bool sends_players_last = false;
   RouterSettings router;
   PopulationSettings population;
   std::vector<AttackPhase> attacks;

@@ -145,7 +145,7 @@ void Joins::handle_timer(Join& join) {
   const bool has_given_up = !is_connected && !join.challenge_error && join.attempt_count > 0 &&
                             join.attempt_count == session_class.attempt_count_max;
   if (join.probed_filter != kNoRoute) {
-    meter_.trace_late_join(join.session, join.handshake_end, std::exchange(join.probed_filter, kNoRoute));
+    meter_.trace_late_join(join.session, {join.begin, join.handshake_end}, std::exchange(join.probed_filter, kNoRoute));
     schedule_timer(join, context_.now + kVerificationInterval - kTraceDelay);
   } else if (has_timed_out && is_connected && session_class.stays_without_session &&
              join.cause == JoinCause::kArrival) {
@@ -266,7 +266,7 @@ void Joins::finish_batch() {
     if (join.timer_serial != completed.serial) continue;
     join.handshake_end = handshake_end;
     begin_step(join, Step::kVerifying, handshake_end + kPropagationBound);
-    if (join.cause != JoinCause::kLapse) meter_.offer_join(join.session, handshake_end, join.copies);
+    if (join.cause != JoinCause::kLapse) meter_.offer_join(join.session, {join.begin, handshake_end}, join.copies);
   }
   completed_handshakes_.clear();
 }

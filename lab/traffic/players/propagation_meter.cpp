@@ -23,17 +23,19 @@ constexpr double kProbesPerSampleMax = 1000;
 
 }  // namespace
 
-void PropagationMeter::offer_join(SessionId session, Instant handshake_end, const HandshakeCopies& copies) {
-  if (limiter_.try_take_sample()) start_sample({session, {handshake_end}, copies});
+void PropagationMeter::offer_join(SessionId session, Interval handshake, const HandshakeCopies& copies) {
+  if (limiter_.try_take_sample()) start_sample({session, {handshake.end, handshake.end - handshake.begin}, copies});
 }
 
-void PropagationMeter::trace_late_join(SessionId session, Instant handshake_end, NodeId probed_filter) {
+void PropagationMeter::trace_late_join(SessionId session, Interval handshake, NodeId probed_filter) {
   if (traced_sessions_.size() >= kTraceCountMax ||
       std::ranges::any_of(samples_, [&](const auto& entry) { return entry.second.session == session; }))
     return;
-  const Duration elapsed = context_.now - handshake_end;
+  const Duration elapsed = context_.now - handshake.end;
   start_sample({.session = session,
-                .timing = {.handshake_end = handshake_end, .first_probe = elapsed},
+                .timing = {.handshake_end = handshake.end,
+                           .handshake_time = handshake.end - handshake.begin,
+                           .first_probe = elapsed},
                 .is_trace = true,
                 .probed_filter = probed_filter,
                 .next_offset = elapsed});
@@ -42,7 +44,10 @@ void PropagationMeter::trace_late_join(SessionId session, Instant handshake_end,
 void PropagationMeter::cancel_trace(SessionId session) { std::erase(traced_sessions_, session); }
 
 void PropagationMeter::start_sample(Sample sample) {
-  sample.timing.tracker = context_.select_tracker(population_.get_flow(sample.session), Direction::kInbound);
+  const Flow flow = population_.get_flow(sample.session);
+  sample.timing.class_index = sample.session.class_index;
+  sample.timing.server = flow.server;
+  sample.timing.tracker = context_.select_tracker(flow, Direction::kInbound);
   if (sample.is_trace) traced_sessions_.push_back(sample.session);
   rounds_.schedule(sample.timing.handshake_end + sample.next_offset, next_number_);
   samples_.emplace(next_number_++, std::move(sample));
@@ -115,8 +120,8 @@ void PropagationMeter::record_unfinished_sample(Sample& sample) {
 
 void PropagationMeter::record_establishment_pause(const Sample& sample, Instant end) {
   if (!context_.is_timeline || sample.is_trace) return;
-  Duration& longest_pause = context_.statistics.longest_establishment_pause;
-  longest_pause = std::max(longest_pause, end - last_establishment_);
+  auto& longest_pause = context_.statistics.longest_establishment_pause;
+  longest_pause = std::max(longest_pause, {end - last_establishment_, end - context_.site.timeline_begin.load()});
 }
 
 void PropagationMeter::probe_pending_filters(uint32_t number, Sample& sample) {

@@ -13,9 +13,9 @@ class PropagationMeter {
   PropagationMeter(ShardContext& context, Population& population) : context_(context), population_(population) {}
 
   /// Starts a sample if the sampling rate allows it.
-  void offer_join(SessionId session, Instant handshake_end, const HandshakeCopies& copies);
+  void offer_join(SessionId session, Interval handshake, const HandshakeCopies& copies);
   /// Starts a sample of a join whose deadline probe has not come back. It is left out of the percentiles.
-  void trace_late_join(SessionId session, Instant handshake_end, NodeId probed_filter);
+  void trace_late_join(SessionId session, Interval handshake, NodeId probed_filter);
   /// Discards the trace of a join whose deadline probe was only delayed.
   void cancel_trace(SessionId session);
   void send_probes();

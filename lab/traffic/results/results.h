@@ -109,6 +109,9 @@ struct JoinResults {
 /// Where the time of one slow join went. The offsets count from `handshake_end`.
 struct SlowJoin {
   Instant handshake_end;
+  Duration handshake_time{};  ///< From the client's first packet.
+  size_t class_index = 0;
+  uint32_t server = 0;
   NodeId tracker = 0;      ///< It received the handshake's last inbound packet.
   Duration first_probe{};  ///< Above P1's bound if the join was traced only because it had missed that bound.
   std::optional<Duration> first_filter;  ///< Empty if the session was not established within `last_filter`.
@@ -142,7 +145,8 @@ struct TrafficResults {
   uint64_t failover_packets_lost = 0;   ///< Sent to a failed filter before the router reacted.
   uint64_t misrouted_packets_lost = 0;  ///< Sent by a late lab thread to a filter that was out of use.
   uint64_t delivered_packet_count = 0;
-  double establishment_pause_ms = 0;      ///< The longest time between two sampled establishments of one lab thread.
+  double establishment_pause_ms = 0;  ///< The longest time between two sampled establishments of one lab thread.
+  double establishment_pause_end_seconds = 0;
   Distribution propagation_ms;            ///< Without tracker faults, pressure or mirror impairments.
   Distribution disturbed_propagation_ms;  ///< The other joins, such as those during a primary failure.
   Distribution lost_copy_propagation_ms;  ///< Except those whose mirror copy did not reach a live tracker at once.

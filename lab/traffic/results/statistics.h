@@ -94,7 +94,7 @@ struct Statistics {
   std::array<uint64_t, 256> attack_flow_counts{};  ///< By phase.
   std::vector<uint64_t> impaired_copy_counts;      ///< By mirror impairment.
   std::map<int64_t, Duration> skipped_times;       ///< The load that Pacer gave up, by second of the timeline.
-  Duration longest_establishment_pause{};
+  std::pair<Duration, Duration> longest_establishment_pause;  ///< Its length, and its end in the timeline.
   Duration cpu_time{};
   uint64_t session_count = 0;
   uint64_t ramp_remaining_count = 0;

@@ -62,7 +62,8 @@ void set_player_results(const Statistics& statistics, TrafficResults& results) {
   results.failover_packets_lost = counters[Counter::kPlayerFailoverLost];
   results.misrouted_packets_lost = counters[Counter::kPlayerMisrouted];
   results.delivered_packet_count = counters[Counter::kPlayerDelivered];
-  results.establishment_pause_ms = to_seconds(statistics.longest_establishment_pause) * 1000;
+  results.establishment_pause_ms = to_seconds(statistics.longest_establishment_pause.first) * 1000;
+  results.establishment_pause_end_seconds = to_seconds(statistics.longest_establishment_pause.second);
   results.propagation_ms = statistics.propagation.get_distribution();
   results.propagation_ms.max =
       std::max(results.propagation_ms.max, to_seconds(find_longest_late_wait(statistics)) * 1000);

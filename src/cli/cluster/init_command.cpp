@@ -26,6 +26,7 @@ struct InitOptions {
   std::string mode;
   fs::path host_list_path;
   std::vector<std::string> routers;
+  uint32_t asn = 0;
   std::string filter_tunnel_address;
   std::string tracker_tunnel_address;
 };
@@ -63,6 +64,7 @@ ClusterConfig make_cluster_config(const InitOptions& options) {
   if (!options.routers.empty()) config.routers.clear();
   for (const std::string& router : options.routers) config.routers.push_back(parse_router(router));
   declare_next_hops(config);
+  for (RouterConfig& router : config.routers) router.bgp = make_router_bgp(options.asn, router.bfd_address.address);
   for (NodeConfig& node : config.nodes) {
     set_worker_count(node, options.worker_count);
     const std::string& shared =
@@ -131,6 +133,11 @@ void add_init_command(CLI::App& app) {
           ->default_str("")
           ->excludes(trackers, filters)
           ->needs(next_hop, routers);
+  command
+      .add_option("--asn", options->asn, "The routers' AS number, which makes the nodes announce their routes by BGP")
+      ->check(CLI::Range(1U, RouterBgp::kAsnMax))
+      ->default_str("")
+      ->needs(hosts);
   command.add_option("--filter-tunnel", options->filter_tunnel_address, "The VXLAN address that all filters share")
       ->type_name("ADDRESS")
       ->needs(hosts);

@@ -20,6 +20,7 @@ struct RestoreOptions {
   ClusterDirectory backup;
   ClusterDirectory directory;
   fs::path data_directory;
+  bool keeps_tokens = false;
 };
 
 /// Returns the rules in a stopped node's `data_directory`, as `rules show` prints them.
@@ -43,14 +44,32 @@ std::string replace_cluster_id(const ClusterDirectory& backup, uint64_t old_id, 
   return text;
 }
 
+void print_token_notice(size_t token_count, bool are_kept) {
+  if (are_kept) {
+    fmt::print("Named tokens kept: {}. Repeat `seawall tokens revoke` for any that was revoked after the backup.\n",
+               token_count);
+  } else {
+    fmt::print(
+        "Named tokens revoked: {}, because the backup cannot show later revocations. Issue new ones with `seawall "
+        "tokens create`, or restore with --keep-tokens.\n",
+        token_count);
+  }
+}
+
 void run_restore(const RestoreOptions& options) {
-  const auto& [backup, directory, data_directory] = options;
+  const auto& [backup, directory, data_directory, keeps_tokens] = options;
   require_unused_directory(directory);
   ClusterConfig config = load_cluster_config(backup.get_config_path());
   const uint64_t old_id = std::exchange(config.cluster_id, generate_cluster_id());
-  const std::string rule_text =
+  std::string rule_text =
       data_directory.empty() ? read_text_file(backup.get_rules_path()) : read_stored_rules(data_directory, old_id);
-  const uint64_t rule_version = rules::parse_rules(rule_text, backup.get_rules_path().string()).version;
+  rules::Spec spec = rules::parse_rules(rule_text, backup.get_rules_path().string());
+  const size_t token_count = spec.tokens.size();
+  // Neither a backup nor one node's disk shows which tokens were revoked later.
+  if (token_count != 0 && !keeps_tokens) {
+    spec.tokens.clear();
+    rule_text = rules::format_rules(spec);
+  }
   load_secrets(backup);  // Only for its errors.
 
   fs::create_directories(directory.root);
@@ -59,7 +78,8 @@ void run_restore(const RestoreOptions& options) {
   remove_bootstrap_permits(directory, old_id);
   write_cluster_files(directory, config, replace_cluster_id(backup, old_id, config.cluster_id), rule_text);
   fmt::print("Restored rule version {} to {}, with the new cluster_id {:016x}. Nodes refuse the data of {:016x}.\n",
-             rule_version, directory.root.string(), config.cluster_id, old_id);
+             spec.version, directory.root.string(), config.cluster_id, old_id);
+  if (token_count != 0) print_token_notice(token_count, keeps_tokens);
   prepare_first_start(directory, config, /*needs_bundles=*/std::ranges::any_of(config.nodes, [&](const auto& node) {
                         return node.peer_address.address != config.nodes.front().peer_address.address;
                       }));
@@ -74,6 +94,8 @@ void add_restore_command(CLI::App& app) {
   command.add_option("DIR", options->directory.root, "The cluster directory to create")->required();
   command.add_option("--rules-from", options->data_directory, "Take the rules from a stopped node's data/NAME")
       ->check(CLI::ExistingDirectory);
+  command.add_flag("--keep-tokens", options->keeps_tokens,
+                   "Keep the named tokens, including any that was revoked after the backup");
   command.callback([options] { run_restore(*options); });
 }
 

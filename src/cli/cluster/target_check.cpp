@@ -56,9 +56,14 @@ void require_supported_releases(const UpgradePlan& plan, const NodeStatuses& nod
 
 std::optional<std::string> check_active_rules(const ClusterDirectory& directory, const AdminClient& ready_node,
                                               const UpgradeStep& step, Duration timeout) {
-  // Every build reads a set of format 1.
+  if (step.rule_format == 2) {  // Known also for a build that a restart command installs.
+    const std::string encoded = ready_node.send_request({.path = "/v1/rules", .query = {{"format", "binary"}}});
+    if (const auto feature = rules::find_format3_feature(rules::decode(to_byte_view(encoded))))
+      return fmt::format("the target of {} is commit 6a3d1eb, which cannot read {}", step.name, *feature);
+  }
+  // Every build reads a set of format 1. Without --json, commit 6a3d1eb prints the node's text and does not parse it.
   if (step.binary.empty() || ready_node.get_json("/v1/rules/history").at("format2_feature").is_null() ||
-      run_shell(R"("$SEAWALL_BINARY" rules show >/dev/null)",
+      run_shell(R"("$SEAWALL_BINARY" rules show --json >/dev/null)",
                 {"SEAWALL_BINARY=" + step.binary, "SEAWALL_CLUSTER=" + directory.root.string()}, timeout) == 0) {
     return std::nullopt;
   }

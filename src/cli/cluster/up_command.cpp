@@ -80,7 +80,9 @@ class Supervisor {
     lock_ = try_lock_file(run_directory / "up.lock");
     if (!lock_) throw Error("{} is locked; stop the other `seawall up` first", run_directory.string());
     signals_ = block_supervisor_signals();
-    print_progress(fmt::format("Logs are in {}. Press Ctrl-C to stop the cluster.", run_directory.string()));
+    print_progress(
+        fmt::format("Logs are in {}. `seawall console` prints the web addresses. Press Ctrl-C to stop the cluster.",
+                    run_directory.string()));
   }
 
   void run() {

@@ -6,6 +6,8 @@
 #include "cli/common/progress.h"
 #include "cli/common/text_table.h"
 #include "node/attacks/attack_client.h"
+#include "rules/changes/server_edit.h"
+#include "rules/lookup/server_selection.h"
 
 namespace seawall {
 namespace {
@@ -94,7 +96,13 @@ std::string format_details(const json& attack) {
 
 void run_attacks(const CommonOptions& common, AttacksOptions options) {
   AttackQuery& query = options.query;
-  if (!options.address.empty()) query.address = parse_prefix(options.address);
+  if (rules::is_server_name(options.address)) {
+    query.server_name = options.address;
+  } else if (const std::optional<Endpoint> endpoint = rules::try_parse_endpoint(options.address)) {
+    query.search = AttackSearch(to_string(*endpoint));
+  } else if (!options.address.empty()) {
+    query.address = parse_prefix(options.address);
+  }
   const auto events = run_with_progress("asking the trackers", [&] {
     const ClusterConfig cluster = common.load_config();
     return fetch_attacks(cluster, common.load_secrets(), query, std::chrono::seconds(2));
@@ -115,7 +123,9 @@ void add_attacks_command(CLI::App& app) {
   const auto options = std::make_shared<AttacksOptions>();
   command.add_option("ID", options->query.id, "Show this attack's vectors, sources, drops and joins");
   command.add_flag("--active", options->query.is_active_only, "Only attacks in progress");
-  command.add_option("--address", options->address, "Only attacks on this address or prefix")->type_name("PREFIX");
+  command
+      .add_option("--address", options->address, "Only attacks on this address, prefix, ADDRESS:PORT or named server")
+      ->type_name("TARGET");
   command.add_option("--limit", options->query.count_max, "The number of attacks to list")
       ->check(CLI::Range(size_t{1}, attacks::EventLog::kEventCountMax))
       ->capture_default_str();

@@ -26,13 +26,14 @@ nlohmann::ordered_json list_largest_services(const std::map<std::string, uint64_
 }
 
 nlohmann::ordered_json build_report(const filter::CoverageReport& coverage, const SiteSamples& site,
-                                    const std::optional<Prefix>& selection) {
+                                    const SampleRequest& request) {
+  const std::optional<Prefix>& selection = request.sampler.prefix;
   nlohmann::ordered_json prefixes = nlohmann::ordered_json::array();
   const bool has_all_filters = site.missing_filter_names.empty() && site.omitted_filter_names.empty();
   bool is_safe = true;
   for (const auto& [prefix, flows] : coverage.get_prefixes()) {
     // Only a complete sample shows that a prefix has no flows.
-    const bool is_selected = !selection || (selection->contains(prefix.address) && selection->length <= prefix.length);
+    const bool is_selected = selection ? rules::contains_prefix(*selection, prefix) : request.server.empty();
     const bool may_have_flows = is_selected && flows.period > 1 && flows.mode == rules::Mode::kObserve;
     if (flows.sampled_flow_count == 0 && !may_have_flows) continue;
     const bool is_prefix_safe = has_all_filters && flows.is_safe_to_enforce();
@@ -94,7 +95,7 @@ void run_coverage(const CommonOptions& common, const SampleRequest& request) {
   const SiteSamples site = collect_samples(common, request);
   filter::CoverageReport coverage(rules);
   for (const FilterSamples& filter : site.filters) coverage.add_samples(filter.samples);
-  const nlohmann::ordered_json report = build_report(coverage, site, request.sampler.prefix);
+  const nlohmann::ordered_json report = build_report(coverage, site, request);
   if (common.print_json) {
     fmt::print("{}\n", report.dump(2));
   } else {

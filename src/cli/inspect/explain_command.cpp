@@ -11,6 +11,7 @@
 #include "packet/mirror_format.h"
 #include "packet/parser.h"
 #include "rules/formats/syntax.h"
+#include "rules/lookup/server_selection.h"
 
 namespace seawall {
 namespace {
@@ -25,7 +26,29 @@ struct ExplainOptions {
   unsigned ttl = 64;
 };
 
-Bytes build_frame(const ExplainOptions& options) {
+/// `text` is a name, which stands for its first port of `protocol`, or NAME:PORT.
+Endpoint find_named_endpoint(const rules::Spec& spec, std::string_view text, uint8_t protocol, const Address& source) {
+  std::optional<uint16_t> port;
+  if (const size_t colon = text.rfind(':');
+      colon != std::string_view::npos && std::ranges::count(spec.servers, text, &rules::Server::name) == 0) {
+    port = parse_unsigned(text.substr(colon + 1), 0, UINT16_MAX, "port");
+    text = text.substr(0, colon);
+  }
+  const bool has_ports = protocol == kProtocolTcp || protocol == kProtocolUdp;
+  for (const rules::Server* server : rules::get_named_servers(spec, text)) {
+    if (server->address.is_ipv4() != source.is_ipv4()) continue;
+    if (!has_ports) return {server->address};
+    for (const rules::Service& service : server->policy->services) {
+      if (service.transport == static_cast<Transport>(protocol) && (!port || service.ports.contains(*port)))
+        return {server->address, port.value_or(service.ports.first)};
+    }
+  }
+  throw Error("the server {} has no such service for the IP version of {}; give ADDRESS:PORT", quote_value(text),
+              to_string(source));
+}
+
+/// `spec` is needed only if the destination is a name.
+Bytes build_frame(const ExplainOptions& options, const rules::Spec* spec) {
   const rules::Range protocols = rules::parse_protocol(options.subject[0]);
   if (protocols.first != protocols.last)
     throw Error("protocol {} is a range; name one", quote_value(options.subject[0]));
@@ -34,7 +57,9 @@ Bytes build_frame(const ExplainOptions& options) {
     return protocol == kProtocolTcp || protocol == kProtocolUdp ? parse_endpoint(text) : Endpoint{parse_address(text)};
   };
   const Endpoint source = parse_end(options.subject[1]);
-  const Endpoint destination = parse_end(options.subject[2]);
+  const Endpoint destination = spec == nullptr
+                                   ? parse_end(options.subject[2])
+                                   : find_named_endpoint(*spec, options.subject[2], protocol, source.address);
   if (source.address.is_ipv4() != destination.address.is_ipv4()) {
     throw Error("{} and {} must both be IPv4 or both be IPv6", options.subject[1], options.subject[2]);
   }
@@ -164,10 +189,12 @@ void run_explain(const CommonOptions& common, const ExplainOptions& options) {
     throw CLI::ValidationError("SUBJECT", "expected FILE, or PROTOCOL SOURCE DESTINATION");
   }
   const bool is_tuple = options.subject.size() == 3;
-  Bytes frame = is_tuple ? build_frame(options) : Bytes();
+  const bool has_name = is_tuple && rules::is_server_name(options.subject[2]);
+  Bytes frame = is_tuple && !has_name ? build_frame(options, nullptr) : Bytes();
   const std::unique_ptr<Explainer> explainer = run_with_progress("reading the rule set", [&] {
     return options.rules_path.empty() ? make_live_explainer(common) : make_replay_explainer(options.rules_path);
   });
+  if (has_name) frame = build_frame(options, &explainer->get_rules().get_spec());
   if (is_tuple) {
     explain_tuple(*explainer, std::move(frame), common.print_json);
   } else {
@@ -182,7 +209,8 @@ void add_explain_command(CLI::App& app) {
   const auto options = std::make_shared<ExplainOptions>();
   command
       .add_option("SUBJECT", options->subject,
-                  "A pcap or pcapng file, or a packet such as: udp 192.0.2.1:50000 203.0.113.10:27015")
+                  "A pcap or pcapng file, or a packet such as: udp 192.0.2.1:50000 203.0.113.10:27015. The destination "
+                  "may be a server's NAME[:PORT]")
       ->required();
   command.add_option("--rules", options->rules_path, "Use this rule file instead of the running cluster")
       ->type_name("FILE");

@@ -90,6 +90,7 @@ class ReplayExplainer : public Explainer {
   void mirror_frame(ByteView frame) {
     const Bytes datagram = encapsulate_frame(frame);
     std::vector<tracker::Confirmation> confirmations;
+    intake_.set_time(now_);
     confirmer_.add_summaries(intake_.process_datagrams(std::array{ByteView(datagram)}, &rules_, {}), rules_, now_,
                              false, confirmations);
     expect_replies(intake_.get_requests(), now_);

@@ -1,11 +1,11 @@
 #include "cli/inspect/sample_client.h"
 
-#include <future>
 #include <optional>
 
 #include "cli/common/progress.h"
-#include "io/http/admin_client.h"
 #include "node/admin/filter_endpoints.h"
+#include "rules/changes/server_edit.h"
+#include "rules/lookup/server_selection.h"
 
 namespace seawall {
 namespace {
@@ -27,23 +27,6 @@ CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const
       help);
 }
 
-FilterSamples fetch_samples(const NodeConfig& node, const Secrets& secrets, const SampleRequest& request) {
-  const auto duration = std::chrono::ceil<std::chrono::milliseconds>(request.duration);
-  HttpQuery query{{"duration_ms", std::to_string(duration.count())},
-                  {"bytes_max", std::to_string(request.bytes_max)},
-                  {"rate", std::to_string(request.sampler.samples_per_second)},
-                  {"snap_length", std::to_string(request.sampler.snap_length)},
-                  {"by_flow", request.sampler.is_by_flow ? "1" : "0"},
-                  {"drops_only", request.sampler.is_drops_only ? "1" : "0"}};
-  if (request.sampler.prefix) query["prefix"] = to_string(*request.sampler.prefix);
-  FilterSamples result{node.name};
-  AdminClient(node, secrets)
-      .stream_reply({.path = "/v1/filter/samples", .query = query, .timeout = duration + 2s},
-                    [&](std::string_view part) { ByteWriter(result.encoded).write_raw(to_byte_view(part)); });
-  result.samples = filter::decode_samples(result.encoded);
-  return result;
-}
-
 }  // namespace
 
 void add_sample_options(CLI::App& command, SampleRequest& request, const std::string& address_option) {
@@ -54,9 +37,17 @@ void add_sample_options(CLI::App& command, SampleRequest& request, const std::st
       throw Error("{} is not between 100ms and {}", quote_value(text), format_duration(kSamplingDurationMax));
     }
   })->type_name("DURATION");
-  add_parsed_option(command, address_option, "Only packets from or to this address or prefix",
-                    [&request](const std::string& text) { request.sampler.prefix = parse_prefix(text); })
-      ->type_name("PREFIX");
+  const auto parse_target = [&request, takes_server = address_option != "--client"](const std::string& text) {
+    if (takes_server && (rules::is_server_name(text) || rules::try_parse_endpoint(text))) {
+      request.server = text;
+    } else {
+      request.sampler.prefix = parse_prefix(text);
+    }
+  };
+  add_parsed_option(command, address_option,
+                    "Only packets from or to this address or prefix, or to this ADDRESS:PORT or named server",
+                    parse_target)
+      ->type_name("ADDRESS");
   command.add_option("--filter", request.filter_names, "Only this filter; repeats")
       ->allow_extra_args(false)
       ->type_name("NAME");
@@ -70,34 +61,14 @@ SiteSamples collect_samples(const CommonOptions& common, const SampleRequest& re
   }
   std::optional<ProgressDisplay> progress;
   if (request.duration >= 1s) progress.emplace("sampling for up to " + format_duration(request.duration));
-  std::vector<std::pair<std::string, std::future<FilterSamples>>> replies;
-  SiteSamples site;
-  for (const NodeConfig& node : cluster.nodes) {
-    if (node.role != Role::kFilter) continue;
-    if (!request.filter_names.empty() && std::ranges::count(request.filter_names, node.name) == 0) {
-      site.omitted_filter_names.push_back(node.name);
-      continue;
-    }
-    replies.emplace_back(node.name,
-                         std::async(std::launch::async, [&] { return fetch_samples(node, secrets, request); }));
-  }
-  for (auto& [name, reply] : replies) {
-    try {
-      site.filters.push_back(reply.get());
-    } catch (const Error& error) {
-      print_progress(fmt::format("{} is missing from the sample: {}", name, error.what()), stderr);
-      site.missing_filter_names.push_back(name);
-    }
+  SiteSamples site = fetch_site_samples(cluster, secrets, request);
+  for (size_t index = 0; index < site.failures.size(); ++index) {
+    print_progress(
+        fmt::format("{} is missing from the sample: {}", site.missing_filter_names[index], site.failures[index]),
+        stderr);
   }
   if (site.filters.empty()) throw Error("no filter returned samples; check them with `seawall status`");
   return site;
-}
-
-std::string format_verdict(const filter::NamedVerdict& verdict) {
-  std::string text =
-      fmt::format("{} {}", verdict.is_observed ? "would drop" : to_string(verdict.disposition), verdict.reason);
-  if (!verdict.rule.empty()) text += fmt::format(" (rule {})", verdict.rule);
-  return text;
 }
 
 }  // namespace seawall

@@ -67,7 +67,7 @@ std::unique_ptr<rules::RuleSet> fetch_rules(const CommonOptions& common) {
 std::string name_service(const rules::RuleSet* rules, const Packet& packet) {
   if (rules == nullptr) return "unknown";
   const attacks::ServiceKey key = attacks::find_service_key(*rules, packet);
-  const std::string server_name = find_server_name(rules->get_spec(), key);
+  const std::string server_name = find_server_owner(rules->get_spec(), key).server_name;
   return format_service_key(key) + (server_name.empty() ? "" : " (" + server_name + ")");
 }
 

@@ -41,14 +41,14 @@ void add_kick_command(CLI::App& group) {
   OverrideCommand kick(group, "kick",
                        "Drop the packets from one port of a client for a time, which disconnects that player");
   kick.add_parameter("CLIENT", "client", "ADDRESS:PORT, as in `sessions list`")->required();
-  kick.add_parameter("--server", "server", "Address or name (default: every server)");
+  kick.add_parameter("--server", "server", "Address, ADDRESS:PORT or name (default: every server)");
   kick.add_parameter("--for", "for", "Such as 90s, 1h or 7d (default: 10m)")->type_name("DURATION");
 }
 
 void add_rule_override_commands(CLI::App& group) {
   OverrideCommand block(group, "block", "Drop all packets from a source for a time, those of its sessions too");
   block.add_parameter("SOURCE", "source", "Address or prefix")->required();
-  block.add_parameter("--server", "server", "Address or name (default: every server)");
+  block.add_parameter("--server", "server", "Address, ADDRESS:PORT or name (default: every server)");
   block.add_parameter("--for", "for", "Such as 90s, 1h or 7d")->type_name("DURATION")->required();
 
   OverrideCommand unblock(group, "unblock", "End the timed blocks of a source");
@@ -58,7 +58,7 @@ void add_rule_override_commands(CLI::App& group) {
   add_blocks_command(group);
 
   OverrideCommand mode(group, "mode", "Set the mode of one server's address");
-  mode.add_parameter("SERVER", "server", "Address or name")->required();
+  mode.add_parameter("SERVER", "server", "Address, ADDRESS:PORT or name")->required();
   mode.add_parameter("MODE", "mode", "enforce, observe, bypass, or default for the mode of its prefix")->required();
 }
 

@@ -55,14 +55,21 @@ void print_activation(const json& result) {
 
 }  // namespace
 
-std::shared_ptr<ChangeOptions> add_change_options(CLI::App& command) {
+std::string ChangeOptions::get_author() const { return author.empty() ? get_default_author() : author; }
+
+std::shared_ptr<ChangeOptions> add_plain_change_options(CLI::App& command) {
   auto options = std::make_shared<ChangeOptions>(ChangeOptions{add_common_options(command, true)});
+  command.add_option("--author", options->author, "Name for the history (default: USER@HOST)")->type_name("TEXT");
+  return options;
+}
+
+std::shared_ptr<ChangeOptions> add_change_options(CLI::App& command) {
+  auto options = add_plain_change_options(command);
   command
       .add_option("--expected-version", options->expected_version,
                   "Refuse the change unless this version is the newest")
       ->type_name("N")
       ->check(CLI::NonNegativeNumber.description(""));
-  command.add_option("--author", options->author, "Name for the history (default: USER@HOST)")->type_name("TEXT");
   command.add_flag("--dry-run", options->is_dry_run,
                    "Change nothing; print the differences and the sessions that they would affect");
   command.add_flag("--confirm", options->is_confirmed,
@@ -115,8 +122,16 @@ void RuleChange::send_override(std::string path, HttpQuery query) {
   print_result(send_request({.path = std::move(path), .query = std::move(query)}));
 }
 
+void RuleChange::put_resource(std::string path, std::string_view body) {
+  print_result(send_request({.method = "PUT", .path = std::move(path), .body = body}));
+}
+
+void RuleChange::post_resource(std::string path, std::string_view body) {
+  print_result(send_request({.path = std::move(path), .body = body}));
+}
+
 json RuleChange::send_request(AdminRequest request) {
-  request.method = "POST";
+  if (request.method == "GET") request.method = "POST";
   HttpQuery& query = request.query;
   if (options_.expected_version) query["expected_version"] = std::to_string(*options_.expected_version);
   if (!options_.server_choice.empty()) query["servers"] = options_.server_choice;
@@ -128,7 +143,7 @@ json RuleChange::send_request(AdminRequest request) {
     return fetch_with_progress(client_.select_node(), request, &progress_);
   }
   progress_.set_activity(kActivationActivity);
-  query["author"] = options_.author.empty() ? get_default_author() : options_.author;
+  query["author"] = options_.get_author();
   if (options_.is_confirmed) query["confirm"] = "1";
   return client_.post_change(std::move(request));
 }

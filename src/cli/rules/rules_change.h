@@ -20,8 +20,12 @@ struct ChangeOptions {
   bool is_dry_run = false;
   bool is_confirmed = false;
   std::string server_choice;  ///< Empty for the default.
+
+  std::string get_author() const;
 };
 
+/// Adds only --author to the common options.
+std::shared_ptr<ChangeOptions> add_plain_change_options(CLI::App& command);
 std::shared_ptr<ChangeOptions> add_change_options(CLI::App& command);
 /// The same, for a push or a rollback.
 std::shared_ptr<ChangeOptions> add_policy_change_options(CLI::App& command);
@@ -40,6 +44,8 @@ class RuleChange {
   void edit_servers(const rules::ServerEdit& edit);
   /// Sends a request that has only parameters, such as a block.
   void send_override(std::string path, HttpQuery query);
+  void put_resource(std::string path, std::string_view body);
+  void post_resource(std::string path, std::string_view body);
 
  private:
   /// Adds the options to `request`, and returns the reply.

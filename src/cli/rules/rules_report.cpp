@@ -93,7 +93,7 @@ void print_lists(const json& lists) {
   for (const json& list : lists) {
     const std::string name = list.at("name");
     const json delay = list.value("next_update_seconds", json());
-    const char* placeholder = list.at("is_feed") ? "needs a primary" : "by a push";
+    const char* placeholder = list.at("is_feed") ? "not scheduled yet" : "by a push";
     rows.push_back({name, list.at("prefix_count").dump(), delay.is_null() ? placeholder : "in " + delay.dump() + " s"});
     if (const json error = list.value("error", json()); !error.is_null()) {
       errors += fmt::format("\nThe last update of {0} failed; `seawall rules update-list {0}` repeats it:\n{1}\n", name,
@@ -105,9 +105,12 @@ void print_lists(const json& lists) {
 
 void print_servers(const json& servers) {
   std::vector<TextRow> rows{{"ADDRESS", "NAME", "MODE", "LIMITS", "SERVICES"}};
+  const bool has_tenants = std::ranges::any_of(servers, [](const json& server) { return server.contains("tenant"); });
+  if (has_tenants) rows[0].insert(rows[0].begin() + 2, "TENANT");
   for (const json& server : servers) {
     rows.push_back({server.at("address"), server.at("name"), server.at("mode"), server.at("limits"),
                     fmt::to_string(fmt::join(server.at("services").get<TextRow>(), " "))});
+    if (has_tenants) rows.back().insert(rows.back().begin() + 2, server.value("tenant", "-"));
   }
   fmt::print("{}", format_text_table(rows));
 }

@@ -1,9 +1,11 @@
 // The subcommands of `seawall rules` for the inventory of servers.
 #include <fmt/format.h>
 
+#include "cli/common/server_lookup.h"
 #include "cli/rules/rules_change.h"
 #include "cli/rules/rules_commands.h"
 #include "cli/rules/rules_report.h"
+#include "io/http/http_target.h"
 #include "rules/formats/formatter.h"
 #include "rules/formats/inventory.h"
 #include "rules/formats/parser.h"
@@ -15,7 +17,7 @@ namespace {
 void add_show_server_command(CLI::App& group) {
   CLI::App& command = *group.add_subcommand("show-server", "Print the settings of one listed server");
   const auto options = add_common_options(command, true);
-  const auto server = add_argument<std::string>(command, "SERVER", "Address or name", true);
+  const auto server = add_argument<std::string>(command, "SERVER", "Address, ADDRESS:PORT or name", true);
   command.callback([=] {
     const nlohmann::json reply =
         RulesClient(*options).select_node().get_json("/v1/rules/servers", {{"server", *server}});
@@ -32,6 +34,8 @@ void add_add_server_command(CLI::App& group) {
   const auto name = add_argument<std::optional<std::string>>(command, "--name", "Free text", false);
   const auto limits =
       add_argument<std::optional<std::string>>(command, "--limits", "The name of a [limits.NAME] table", false);
+  const auto tenant = add_argument<std::optional<std::string>>(command, "--tenant", "Its owner; needs --name", false);
+  const CLI::Option* no_tenant = command.add_flag("--no-tenant")->description("End its tenant")->excludes("--tenant");
   const CLI::Option* replace =
       command.add_flag("--replace")
           ->description("Update the server if it is already listed; omitted options keep their values");
@@ -39,9 +43,11 @@ void add_add_server_command(CLI::App& group) {
     rules::Policy policy{rules::parse_name(limits->value_or(rules::kDefaultLimitsName))};
     for (const std::string& text : *services) policy.services.push_back(rules::parse_service(text));
     const rules::Server server{parse_address(*address), rules::parse_free_text(name->value_or("")), policy};
-    RuleChange(*options).edit_servers({.added_servers = {server},
-                                       .replaces_existing = replace->as<bool>(),
-                                       .omitted_settings = {{!*name, !*limits}}});
+    rules::ServerEdit edit{
+        .added_servers = {server}, .replaces_existing = replace->as<bool>(), .omitted_settings = {{!*name, !*limits}}};
+    if (no_tenant->as<bool>() && server.name.empty()) throw Error("--no-tenant needs --name");
+    if (*tenant || no_tenant->as<bool>()) rules::set_tenant(edit, server.name, tenant->value_or(""));
+    RuleChange(*options).edit_servers(edit);
   });
 }
 
@@ -49,7 +55,7 @@ void add_remove_server_command(CLI::App& group) {
   CLI::App& command =
       *group.add_subcommand("remove-server", "Remove servers from the active rule set; their sessions stay");
   const auto options = add_change_options(command);
-  const auto servers = add_argument<std::vector<std::string>>(command, "SERVER", "Address or name", true);
+  const auto servers = add_argument<std::vector<std::string>>(command, "SERVER", "Address, ADDRESS:PORT or name", true);
   command.callback([=] {
     for (const std::string& identifier : *servers) rules::parse_free_text(identifier);
     RuleChange(*options).edit_servers({.removed_servers = *servers});
@@ -64,7 +70,8 @@ rules::ServerEdit read_inventory(const std::string& path, const rules::Spec& bas
   return {.added_servers = std::move(inventory.servers),
           .replaces_existing = true,
           .removes_all_others = removes_all_others,
-          .omitted_settings = std::move(omitted_settings)};
+          .omitted_settings = std::move(omitted_settings),
+          .tenants = std::move(inventory.tenants)};
 }
 
 void add_import_command(CLI::App& group) {
@@ -84,7 +91,10 @@ void add_import_command(CLI::App& group) {
     }
     const std::string text = run_with_progress("reading the rule set", [&] {
       const rules::Spec base = rules::load_rules(*base_path);
-      rules::Spec generated = rules::apply_server_edit(base, read_inventory(*path, base, remove_others->as<bool>()));
+      const rules::ServerEdit edit = read_inventory(*path, base, remove_others->as<bool>());
+      if (!edit.tenants.empty())
+        print_progress("Ignoring the column \"tenant\", because a push sets no tenant", stderr);
+      rules::Spec generated = rules::apply_server_edit(base, edit);
       for (rules::Server& server : generated.servers) {
         const auto listed = rules::find_servers(base, server.address);
         const auto original = std::ranges::find(listed, server);
@@ -96,11 +106,27 @@ void add_import_command(CLI::App& group) {
   });
 }
 
+void add_customer_rules_command(CLI::App& group) {
+  CLI::App& command =
+      *group.add_subcommand("customer", "Print the customer rules of a server as JSON, or replace them");
+  const auto options = add_plain_change_options(command);
+  const auto server = add_argument<std::string>(command, "SERVER", "Name, address or ADDRESS:PORT", true);
+  const auto file =
+      add_argument<std::string>(command, "--set", "A JSON file, in the form that this command prints", false);
+  command.callback([=] {
+    RulesClient client(*options->common);
+    const std::string name = resolve_server_name(client.select_node(), *server);
+    const std::string path = fmt::format("/v1/servers/{}/rules", encode_path_segment(name));
+    if (file->empty()) return print_json(client.select_node().get_json(path));
+    RuleChange(*options).put_resource(path, read_text_file(*file));
+  });
+}
+
 }  // namespace
 
 void add_rule_server_commands(CLI::App& group) {
-  for (const auto add_command :
-       {add_show_server_command, add_add_server_command, add_remove_server_command, add_import_command}) {
+  for (const auto add_command : {add_show_server_command, add_add_server_command, add_remove_server_command,
+                                 add_import_command, add_customer_rules_command}) {
     add_command(group);
   }
 }

@@ -9,6 +9,7 @@
 #include "io/clock.h"
 #include "io/http/cluster_status.h"
 #include "node/admin/session_queries.h"
+#include "rules/lookup/server_selection.h"
 
 namespace seawall {
 
@@ -21,7 +22,7 @@ std::shared_ptr<HttpQuery> add_selector_options(CLI::App& command, bool has_limi
     const auto store = [query, name](const std::string& value) {
       (*query)[name] = value;
       try {
-        parse_selector({.query = *query});
+        if (name != "server" || !rules::is_server_name(value)) parse_selector({.query = {{name, value}}});
         parse_limit({.query = *query});
       } catch (const Error& error) {
         throw CLI::ValidationError("--" + name, error.what());
@@ -30,7 +31,7 @@ std::shared_ptr<HttpQuery> add_selector_options(CLI::App& command, bool has_limi
     command.add_option_function<std::string>("--" + name, store, description)->type_name(type_name);
   };
   add_option("client", "ADDRESS", "The remote end: an address, ADDRESS:PORT or a prefix");
-  add_option("server", "ADDRESS", "The protected end: an address, ADDRESS:PORT or a prefix");
+  add_option("server", "SERVER", "The protected end: an address, ADDRESS:PORT, a prefix or a name");
   add_option("protocol", "tcp|udp", "Only this protocol");
   if (has_limit) add_option("limit", "COUNT", "Show at most this many sessions (default 1000)");
   return query;

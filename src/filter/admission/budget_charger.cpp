@@ -44,6 +44,7 @@ void BudgetCharger::begin_batch(const BatchContext& context) {
   is_site_contended_ = limiter_.is_contended(site.flows) || limiter_.is_contended(site.unconfirmed.packets) ||
                        limiter_.is_contended(site.unconfirmed.bytes);
   has_quorum_ = context.has_quorum;
+  may_borrow_ = state_.budget_demand.is_enabled();
 }
 
 LoadLevel BudgetCharger::add_port_load(const Candidate& candidate, bool exceeds_weak_limit) const {
@@ -70,7 +71,9 @@ Priority BudgetCharger::make_attempt_priority(const Candidate& candidate, Rank r
   }
   const bool has_loaded_retries =
       is_promoted && has_several_ports(candidate) && find_quiet_port_budget(candidate).load.get_count(load_epoch_) != 0;
-  return {rank, level, is_promoted, has_loaded_retries};
+  // At several ports, retries can hold the debt just below the tolerance of promoted packets.
+  const bool yields_to_promoted = rank == Rank::kFirstAttempt && !has_several_ports(candidate);
+  return {rank, level, is_promoted, has_loaded_retries, yields_to_promoted};
 }
 
 bool BudgetCharger::add_quiet_port_charge(const Candidate& candidate, Priority priority) {
@@ -81,32 +84,37 @@ bool BudgetCharger::add_quiet_port_charge(const Candidate& candidate, Priority p
          limiter_.add_charge(candidate.budget->bucket, candidate.rate, {Rank::kVerified, 0});
 }
 
-void BudgetCharger::add_server_charge(const Candidate& candidate, TrafficClass traffic_class, RankedBucket& bucket,
-                                      bool is_verified) {
-  const std::optional<uint8_t> index = get_traits(traffic_class).server_total_index;
-  if (!index || candidate.service->entry_service_count <= 1) return;
+bool BudgetCharger::add_server_charge(const Candidate& candidate, TrafficClass traffic_class, RankedBucket& bucket,
+                                      Priority priority) {
+  const std::optional<uint8_t> index =
+      is_raised(candidate, traffic_class) ? ServerTotals::kRaisedIndex : get_traits(traffic_class).server_total_index;
+  if (!index || candidate.service->entry_service_count <= 1) return true;
   // A profile's budget is what its own service bears. A total would only let floods at other services lower it.
   if (traffic_class == TrafficClass::kNewFlow &&
       candidate.service->limits->flows_per_second == rules::kUnstatedFlowRate) {
-    return;
+    return true;
   }
   // Each service keeps an equal share, and a sixteenth however many services its server has.
   const uint32_t divisor = std::min<uint32_t>(candidate.service->entry_service_count, DebtDiscount::kFactorMax);
   const LoadMeter& load = candidate.budget->load;
   const bool may_exceed_share = load.may_exceed(candidate.rate / divisor, load_epoch_);
-  const bool is_quiet = !load.may_exceed(kQuietServiceRateMax, load_epoch_) &&
-                        bucket.total.get_debt(limiter_.get_time()) <= kQuietServiceDebtMax;
-  limiter_.share_last_charge(
+  const bool has_low_load = !load.may_exceed(kQuietServiceRateMax, load_epoch_);
+  const bool is_quiet = has_low_load && bucket.total.get_debt(limiter_.get_time()) <= kQuietServiceDebtMax;
+  const bool is_verified = priority.rank == Rank::kVerified;
+  const TotalPrecedence precedence = is_verified                         ? TotalPrecedence::kVerified
+                                     : priority.is_promoted              ? TotalPrecedence::kPromoted
+                                     : has_low_load || !may_exceed_share ? TotalPrecedence::kWithinShare
+                                                                         : TotalPrecedence::kByPriority;
+  return limiter_.share_last_charge(
       bucket, state_.budgets.find_server_totals(candidate.server.index, candidate.service->entry_index).buckets[*index],
-      may_exceed_share && !is_verified ? divisor : 1, is_quiet);
+      may_exceed_share && !is_verified ? divisor : 1, is_quiet, precedence);
 }
 
 bool BudgetCharger::add_provisional_charge(const Candidate& candidate, Priority priority) {
   constexpr TrafficClass kClass = TrafficClass::kProvisional;
   RankedBucket& bucket = find_bucket(candidate, kClass);
-  if (!limiter_.add_charge(bucket, get_rate(candidate, kClass), priority)) return false;
-  add_server_charge(candidate, kClass, bucket);
-  return true;
+  return limiter_.add_charge(bucket, get_rate(candidate, kClass), priority) &&
+         add_server_charge(candidate, kClass, bucket);
 }
 
 bool BudgetCharger::add_site_packet(const Candidate& candidate, Rank rank, SiteBudgets::Traffic& budgets,
@@ -125,7 +133,9 @@ Reason BudgetCharger::charge_budgets(const Candidate& candidate, Rank rank, bool
       !(has_several_ports(candidate) && add_quiet_port_charge(candidate, priority))) {
     return traits.refusal;
   }
-  add_server_charge(candidate, candidate.traffic_class, candidate.budget->bucket, rank == Rank::kVerified);
+  if (!add_server_charge(candidate, candidate.traffic_class, candidate.budget->bucket, priority)) {
+    return traits.refusal;
+  }
   const uint32_t priority_bit = to_bit({rank, candidate.load_level});
   if (rank == Rank::kInvalid) rank = Rank::kOverAllowance;
   const bool is_flow = starts_flow(candidate.traffic_class);
@@ -138,7 +148,7 @@ Reason BudgetCharger::charge_budgets(const Candidate& candidate, Rank rank, bool
   if (is_flow && !add_provisional_charge(candidate, make_stage_priority(FlowStage::kFirstPacket, rank))) {
     return Reason::kPacketBudget;
   }
-  limiter_.commit_charges();
+  commit_charges(candidate);
   return traits.admission;
 }
 
@@ -152,8 +162,10 @@ Reason BudgetCharger::charge_admitted_flow(const Candidate& candidate, FlowCache
     priority.sublevel = std::max<LoadLevel>(flow_rank == Rank::kVerified ? 0 : 1, add_port_load(candidate));
   }
   if (is_heavy) priority.rank = Rank::kOverAllowance;
-  if (!limiter_.add_charge(candidate.budget->bucket, candidate.rate, priority)) return traits.refusal;
-  add_server_charge(candidate, candidate.traffic_class, candidate.budget->bucket);
+  if (!limiter_.add_charge(candidate.budget->bucket, candidate.rate, priority) ||
+      !add_server_charge(candidate, candidate.traffic_class, candidate.budget->bucket)) {
+    return traits.refusal;
+  }
 
   // The site charges an admitted flow at Rank::kRetry or better, unless it is heavy or above its allowance.
   const Rank site_rank =
@@ -167,7 +179,7 @@ Reason BudgetCharger::charge_admitted_flow(const Candidate& candidate, FlowCache
       return Reason::kSiteBudget;
     }
   }
-  limiter_.commit_charges();
+  commit_charges(candidate);
   return traits.admission;
 }
 
@@ -184,7 +196,7 @@ Reason BudgetCharger::charge_active_flow(const Candidate& candidate, Rank rank, 
                                           {rank, candidate.load_level})) {
     return Reason::kSiteBudget;
   }
-  limiter_.commit_charges();
+  commit_charges(candidate);
   return Reason::kActiveFlow;
 }
 

@@ -135,19 +135,18 @@ class BudgetCharger {
     return is_raised(candidate, traffic_class) ? limits.no_quorum_packets_per_second : limits.*traits.rate;
   }
   uint64_t make_budget_key(const Candidate& candidate, TrafficClass traffic_class) const {
-    const uint64_t service_code = get_traits(traffic_class).is_per_service ? candidate.service->get_code() : 0;
-    // The raised budget has a bucket of its own, so that it does not start with the debt of the lower rate.
-    const uint64_t kind = is_raised(candidate, traffic_class) ? 15 : static_cast<uint64_t>(traffic_class) + 1;
-    return (service_code << 4 | kind) * rules::kServerIndexLimit + candidate.server.index;
+    return BudgetTable::make_key(candidate.server.index, candidate.service, traffic_class,
+                                 is_raised(candidate, traffic_class));
   }
-  /// A new flow needs its service's budgets for challenges and packets next, so their slots follow its own.
   Budget* locate_budget(const Candidate& candidate, TrafficClass traffic_class) const {
-    const size_t offset = traffic_class == TrafficClass::kChallenge     ? 1
-                          : traffic_class == TrafficClass::kProvisional ? 2
-                                                                        : 0;
-    return state_.budgets.locate_budget(
-               make_budget_key(candidate, offset != 0 ? TrafficClass::kNewFlow : traffic_class)) +
-           offset;
+    return state_.budgets.locate_budget(candidate.server.index, candidate.service, traffic_class);
+  }
+  /// Takes the pending tokens. If that leaves the selected budget in debt, other sites may lend tokens to its service.
+  void commit_charges(const Candidate& candidate) {
+    limiter_.commit_charges();
+    if (may_borrow_ && candidate.budget->bucket.get_debt(limiter_.get_time()) > BudgetDemand::kDebtMin) {
+      state_.budget_demand.add_service(*candidate.packet, candidate.budget_key, load_epoch_);
+    }
   }
   RankedBucket& find_bucket(Budget* first_slot, uint64_t key) const {
     return BudgetTable::find_or_insert(first_slot, key, limiter_.get_time(), load_epoch_).bucket;
@@ -156,9 +155,10 @@ class BudgetCharger {
     return find_bucket(locate_budget(candidate, traffic_class), make_budget_key(candidate, traffic_class));
   }
   /// Extends the last pending charge, which is for the service's `bucket` of `traffic_class`, to its server's total.
-  /// A verified attempt is not held to its service's share, so that it goes before the floods at other services too.
-  void add_server_charge(const Candidate& candidate, TrafficClass traffic_class, RankedBucket& bucket,
-                         bool is_verified = false);
+  /// `priority` is that of an attempt. A verified one is not held to its service's share, so that it goes before the
+  /// floods at other services too.
+  bool add_server_charge(const Candidate& candidate, TrafficClass traffic_class, RankedBucket& bucket,
+                         Priority priority = {});
   /// Adds a token of packets_per_second for a packet whose selected budget is another one.
   bool add_provisional_charge(const Candidate& candidate, Priority priority);
   /// Returns the load level of the packet's port within its service, which is 0 unless that has several and is
@@ -183,6 +183,7 @@ class BudgetCharger {
   uint32_t site_refusals_ = 0;  ///< The priorities of the new flows that the site's budgets refused in this batch.
   bool is_site_contended_ = false;
   bool has_quorum_ = true;
+  bool may_borrow_ = false;
 };
 
 }  // namespace seawall::filter

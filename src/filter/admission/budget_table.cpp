@@ -6,6 +6,15 @@
 
 namespace seawall::filter {
 
+Budget* BudgetTable::find_budget(Budget* first_slot, uint64_t key) {
+  for (Budget& slot : std::span(first_slot, kProbeCount)) {
+    const uint64_t stored_key = slot.key.load(std::memory_order_relaxed);
+    if (stored_key == key) return &slot;
+    if (stored_key == 0) break;
+  }
+  return nullptr;
+}
+
 Budget& BudgetTable::probe_slots(Budget* first_slot, uint64_t key, BucketTime now, uint32_t load_epoch) {
   const std::span slots(first_slot, kProbeCount);
   for (Budget& slot : slots) {

@@ -9,6 +9,7 @@
 #include "base/prefetch.h"
 #include "filter/admission/limiter.h"
 #include "filter/admission/load_meter.h"
+#include "filter/admission/traffic_class.h"
 
 namespace seawall::filter {
 
@@ -37,8 +38,11 @@ struct SiteBudgets {
 };
 
 /// This filter's share of the totals of one server's services, by TrafficClassTraits::server_total_index.
-struct alignas(32) ServerTotals {
-  std::array<TokenBucket, 4> buckets;
+struct ServerTotals {
+  /// For the raised budget of provisional flows, which must not start with the debt of the lower rate.
+  static constexpr uint8_t kRaisedIndex = 4;
+
+  std::array<TokenBucket, kRaisedIndex + 1> buckets;
 };
 
 /// The budgets that are in use, in fixed memory that all workers share.
@@ -49,6 +53,25 @@ class BudgetTable {
  public:
   BudgetTable(size_t slot_count, const KeyedHash& hash)
       : slots_(slot_count + 2 * kProbeCount), port_loads_(slot_count), multiplier_(hash(1) | 1) {}
+
+  /// `service` is read only for a class whose budgets are per service. The raised budget of provisional flows has a
+  /// bucket of its own, so that it does not start with the debt of the lower rate.
+  static uint64_t make_key(uint32_t server_index, const rules::CompiledService* service, TrafficClass traffic_class,
+                           bool is_raised = false) {
+    const uint64_t service_code = get_traits(traffic_class).is_per_service ? service->get_code() : 0;
+    const uint64_t kind = is_raised ? 15 : static_cast<uint64_t>(traffic_class) + 1;
+    return (service_code << 4 | kind) * rules::kServerIndexLimit + server_index;
+  }
+
+  /// A new flow needs its service's budgets for challenges and packets next, so their slots follow its own.
+  Budget* locate_budget(uint32_t server_index, const rules::CompiledService* service,
+                        TrafficClass traffic_class) const {
+    const size_t offset = traffic_class == TrafficClass::kChallenge     ? 1
+                          : traffic_class == TrafficClass::kProvisional ? 2
+                                                                        : 0;
+    return locate_budget(make_key(server_index, service, offset != 0 ? TrafficClass::kNewFlow : traffic_class)) +
+           offset;
+  }
 
   /// Returns the first slot that may hold `key`. It reads no memory of the table.
   Budget* locate_budget(uint64_t key) const { return &slots_[compute_index(key)]; }
@@ -66,6 +89,9 @@ class BudgetTable {
     }
     return probe_slots(first_slot, key, now, load_epoch);
   }
+
+  /// Returns null if `key` has no slot.
+  static Budget* find_budget(Budget* first_slot, uint64_t key);
 
   /// Returns the load at one port of a service that has several. A service has few meters, so that a flood at all of
   /// its ports does not disturb those of others. Ports share one only if they are a multiple of 251 apart.

@@ -13,8 +13,8 @@ template <bool IsIpv6>
                                                    IndexList& syns, IndexList& others) {
   uint16_t* syn_end = syns.get_end();
   uint16_t* other_end = others.get_end();
+  for (const size_t index : indexes) flow_cache.locate_flow(batch.keys[index].hash).prefetch();
   for (const size_t index : indexes) {
-    flow_cache.locate_flow(batch.keys[index].hash).prefetch();
     const std::optional<Reason> reason = cache.find_reason<IsIpv6>(batch, index);
     if (!reason) [[unlikely]] {
       batch.misses.append(index);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <cstdint>
 #include <span>
 
@@ -11,6 +12,14 @@
 
 namespace seawall::filter {
 
+/// How far a charge may raise the debt of a total of several buckets.
+enum class TotalPrecedence : uint8_t {
+  kByPriority,   ///< As far as its priority permits.
+  kWithinShare,  ///< Beyond every priority, so that floods at other buckets cannot refuse it.
+  kPromoted,
+  kVerified,
+};
+
 /// One worker's way of taking tokens.
 ///
 /// A better priority tolerates more debt than a worse one, so each gets only what the better ones leave, and all
@@ -19,11 +28,15 @@ namespace seawall::filter {
 /// and the 120 ms for which the others may not know of it. Below 100 tokens per second, the ranks are further apart.
 ///
 /// A packet may need tokens of several buckets. add_charge only reads, and commit_charges takes them all, so a refusal
-/// writes nothing and wastes no token.
+/// writes nothing and wastes no token, except at the ceiling of share_last_charge.
 class Limiter {
  public:
   /// Tokens that would have accrued before `share_start` count as spent, because another process may have spent them.
   void begin_batch(Instant now, uint32_t filters_in_use, Instant share_start = {}) {
+    if (filters_in_use != filters_in_use_ || step_scale_ > 1) [[unlikely]] {
+      const double decay = std::exp2(static_cast<double>(now_ - to_bucket_time(now)) / kStepScaleHalfLife);
+      step_scale_ = std::max(step_scale_ * decay * filters_in_use_ / filters_in_use, 1.0);
+    }
     now_ = to_bucket_time(now);
     filters_in_use_ = filters_in_use;
     initial_debt_end_ = to_bucket_time(share_start) + kBaseTolerance;
@@ -53,6 +66,10 @@ class Limiter {
     const BucketTime debt = read_debt(bucket, cost_max);
     const BucketTime headroom =
         priority.rank == Rank::kInvalid ? -1 : compute_tolerance(token_cost, get_level(priority)) - debt;
+    if (headroom < 0 && priority.yields_to_promoted &&
+        debt <= compute_tolerance(token_cost, get_level({.is_promoted = true}))) {
+      return discard_charges();
+    }
     TokenBucket* reserve = nullptr;
     BucketTime reserve_headroom = 0;
     if (priority.rank != Rank::kVerified && priority.rank != Rank::kUnranked &&
@@ -73,31 +90,38 @@ class Limiter {
     return true;
   }
 
-  /// Counts the last pending charge, which is for `bucket`, towards `shared` too, a total of several buckets that
-  /// refuses nothing itself. While that total is exceeded, the charge costs `bucket` `cost_factor` times as much. That
-  /// lowers the bucket's rate and keeps the order of its ranks. With `is_quiet`, the total may be exceeded a little
-  /// more.
-  void share_last_charge(RankedBucket& bucket, TokenBucket& shared, uint32_t cost_factor, bool is_quiet) {
+  /// Counts the last pending charge, which is for `bucket`, towards `shared` too, a total of several buckets. While
+  /// that total is exceeded, the charge costs `bucket` `cost_factor` times as much. That lowers the bucket's rate and
+  /// keeps the order of its ranks. With `is_quiet`, the total may be exceeded a little more.
+  ///
+  /// Each bucket has a burst of its own, so the total also has a ceiling: the burst of one bucket, kTotalBurstMargin
+  /// and 8 tokens. If the charge does not fit below that, it discards all pending charges and returns false.
+  bool share_last_charge(RankedBucket& bucket, TokenBucket& shared, uint32_t cost_factor, bool is_quiet,
+                         TotalPrecedence precedence) {
     Charge& last = charges_[charge_count_ - 1];
     const BucketTime debt = read_debt(shared, last.cost);
-    // Above the debt of `bucket`, so that a bucket without competitors keeps its rate.
-    const BucketTime tolerance = std::max(kBaseTolerance, bucket.get_debt(now_)) + last.cost;
-    if (debt <= kBaseTolerance + last.cost + std::max(kBucketSecond, DebtDiscount::kFactorMax * last.cost)) {
-      SEAWALL_ASSERT(charge_count_ < charges_.size());
-      charges_[charge_count_++] = {&shared, nullptr, last.cost};
+    const BucketTime bucket_debt = bucket.get_debt(now_);
+    if (debt > compute_total_ceiling(last, bucket_debt, precedence)) {
+      // The priority loses its burst and this token, so that `bucket` refuses the next ones, by its ranks and reserves.
+      if (precedence == TotalPrecedence::kByPriority && last.headroom >= 0) {
+        bucket.total.take(now_, last.headroom + last.cost);
+      }
+      return discard_charges();
     }
-    if (debt <= tolerance + (is_quiet ? kQuietTokenCount * last.cost : 0) || cost_factor == 1) return;
+    SEAWALL_ASSERT(charge_count_ < charges_.size());
+    charges_[charge_count_++] = {&shared, nullptr, last.cost};
+    // Above the debt of `bucket`, so that a bucket without competitors keeps its rate.
+    const BucketTime tolerance = std::max(kBaseTolerance, bucket_debt) + last.cost;
+    if (debt <= tolerance + (is_quiet ? kQuietTokenCount * last.cost : 0) || cost_factor == 1) return true;
     last.cost_factor = cost_factor;
-    // At a lower rate, that would cost a proxy that answers challenges its lead of two tokens over the flood.
-    last.takes_headroom = last.cost <= kLevelStepMin * 3 / 5 && debt + 2 * last.cost * cost_factor > kSharedBurstDebt;
     // In full the token uses up the burst sooner, but beyond its own tolerance it would block better ranks.
-    if (last.takes_headroom || last.cost * cost_factor > last.headroom) last.discount = &bucket.discount;
+    if (last.cost * cost_factor > last.headroom) last.discount = &bucket.discount;
+    return true;
   }
 
   void commit_charges() {
     for (const Charge& charge : std::span(charges_.data(), charge_count_)) {
       const BucketTime cost = charge.cost * charge.cost_factor;
-      if (charge.takes_headroom) charge.total->take(now_, std::max<BucketTime>(charge.headroom, 0));
       take_tokens(*charge.total, cost);
       if (charge.reserve != nullptr) charge.reserve->take(now_, cost * kReserveDivisor + charge.reserve_burst);
       // A leased token is far below the step between two ranks.
@@ -118,11 +142,13 @@ class Limiter {
 
  private:
   static constexpr BucketTime kBaseTolerance = kBucketSecond * 3 / 10;
-  /// From this debt of a server's total, less two tokens per service, its flooded services have no burst left.
-  static constexpr BucketTime kSharedBurstDebt = kBucketSecond * 8 / 10;
   static constexpr BucketTime kLevelStepMin = kBucketSecond / 80;
   static constexpr int kLevelsPerRank = Priority::kSublevelMax + 1;
   static constexpr int kReserveLevel = 5 * kLevelsPerRank + 1;
+  /// A filter that comes into use adds this to a total too, so twice of it must fit into the promised bound.
+  static constexpr BucketTime kTotalBurstMargin = kBucketSecond / 40;
+  /// The tolerances then fall more slowly than the debt of tokens with DebtDiscount::kFactorMax drains.
+  static constexpr BucketTime kStepScaleHalfLife = 4 * kBucketSecond;
   static constexpr BucketTime kQuietTokenCount = DebtDiscount::kFactorMax + 1;
   static constexpr BucketTime kReserveDivisor = 16;
   /// From this cost on, the reserves' bursts would be a large part of the budget's.
@@ -139,7 +165,6 @@ class Limiter {
     BucketTime reserve_burst = 0;
     DebtDiscount* discount = nullptr;  ///< Null if the cost counts in full towards the tolerances.
     uint32_t cost_factor = 1;
-    bool takes_headroom = false;  ///< The charge also uses up the rest of its priority's burst.
   };
 
   struct Lease {
@@ -158,7 +183,7 @@ class Limiter {
 
   /// Rank::kOverAllowance shares its reserve with Rank::kInvalid, and leads it by a token of equal sublevel.
   /// The lead needs a `total_debt` at which its token leaves another for Rank::kVerified, which has no reserve.
-  static int get_reserve_level(Priority priority, BucketTime total_debt, BucketTime token_cost) {
+  int get_reserve_level(Priority priority, BucketTime total_debt, BucketTime token_cost) const {
     // At Priority::kSublevelMax the invalid packet moves down instead, so that those of lower sublevels still precede
     // both.
     if (priority.rank == Rank::kInvalid && priority.sublevel == Priority::kSublevelMax) return -Priority::kSublevelMax;
@@ -169,12 +194,34 @@ class Limiter {
 
   /// A level is worth over a token down to 50 tokens per second. At any rate, the lowest sublevel leads the highest by
   /// a whole token.
-  static BucketTime compute_tolerance(BucketTime token_cost, int level) {
+  BucketTime compute_tolerance(BucketTime token_cost, int level) const {
     BucketTime step = kLevelStepMin;
-    if (token_cost > kLevelStepMin * 4 / 5) {
-      step = std::max(std::min(token_cost * 5 / 4, 2 * kLevelStepMin), token_cost / Priority::kSublevelMax + 1);
+    if (token_cost > kLevelStepMin * 4 / 5 || step_scale_ > 1) {
+      const double scaled_step = static_cast<double>(token_cost) * 5 / 4 * step_scale_;
+      step = std::max(static_cast<BucketTime>(std::clamp<double>(scaled_step, kLevelStepMin, 2 * kLevelStepMin)),
+                      token_cost / Priority::kSublevelMax + 1);
     }
     return std::max<BucketTime>(kBaseTolerance + level * step, 0);
+  }
+
+  /// Returns the debt of a total above which it refuses `charge`, whose own bucket has `bucket_debt`.
+  BucketTime compute_total_ceiling(const Charge& charge, BucketTime bucket_debt, TotalPrecedence precedence) const {
+    const BucketTime tolerance_max = compute_tolerance(charge.cost, kReserveLevel);
+    const BucketTime burst = std::min(tolerance_max + kTotalBurstMargin, kBucketSecond);
+    const BucketTime ceiling_max = burst + 7 * charge.cost;
+    const BucketTime ceiling = std::max(burst + 2 * charge.cost, tolerance_max);
+    if (precedence == TotalPrecedence::kVerified) return ceiling_max;
+    if (precedence == TotalPrecedence::kPromoted) return std::max(ceiling_max - charge.cost, ceiling);
+    if (precedence == TotalPrecedence::kWithinShare) return std::min(ceiling + charge.cost, ceiling_max);
+    // A token of a reserve goes before the retries, but leaves three for the services within their share.
+    const BucketTime reserve_distance = 3 * charge.cost;
+    if (charge.headroom < 0) return ceiling - reserve_distance;
+    // The priorities keep their order at a quarter of their distance. A flood holds the total at its own tolerance, so
+    // at the full distance it would take the shares of services with worse ranks.
+    const BucketTime tolerance = bucket_debt + charge.headroom;
+    const BucketTime distance = tolerance_max - tolerance;
+    const bool follows_reserves = tolerance <= compute_tolerance(charge.cost, get_level({Rank::kRetry, 0}));
+    return ceiling - std::min(distance, distance / 4 + (follows_reserves ? reserve_distance : 0));
   }
 
   static bool is_leased(BucketTime cost) { return cost <= kLeaseDuration / 8; }
@@ -218,6 +265,9 @@ class Limiter {
   BucketTime now_ = 0;
   BucketTime initial_debt_end_ = 0;
   uint32_t filters_in_use_ = 1;
+  /// When filters leave, the token cost falls, and with it the step between levels, but a flood's debt does not. This
+  /// factor cancels that change of the step and decays to 1, so that the debt does not refuse better ranks.
+  double step_scale_ = 1;
   size_t charge_count_ = 0;
   /// A new flow needs the most: three of its service, two of its server and three of the site.
   std::array<Charge, 8> charges_{};

@@ -29,6 +29,9 @@ struct Priority {
   uint8_t sublevel = 0;      ///< Within a rank the lowest goes first. For an attempt it is the LoadLevel.
   bool is_promoted = false;  ///< It goes between retries and first attempts, but keeps the reserve of `rank`.
   bool has_loaded_competitors = false;  ///< Read only if `is_promoted`: retries of kLoadLevelMax compete with it.
+  /// It uses its reserve only at a debt that refuses promoted packets too, or the reserve's burst would use up their
+  /// lead.
+  bool yields_to_promoted = false;
 };
 
 }  // namespace seawall::filter

@@ -31,6 +31,17 @@ class DebtDiscount {
     word_.store(end - end % kFactorMax + factor - 1, std::memory_order_relaxed);
   }
 
+  /// Removes slow tokens that count as up to `cost` towards the tolerances. Returns by how much the discount fell,
+  /// which the caller refunds in addition to `cost`.
+  BucketTime remove_tokens(BucketTime now, BucketTime cost) {
+    BucketTime word = word_.load(std::memory_order_relaxed);
+    if (word <= now) return 0;
+    const BucketTime factor = word % kFactorMax + 1;
+    const BucketTime duration = std::min(cost * factor, word - now) / kFactorMax * kFactorMax;
+    if (!word_.compare_exchange_strong(word, word - duration, std::memory_order_relaxed)) return 0;
+    return duration - duration / factor;
+  }
+
   void reset() { word_.store(0, std::memory_order_relaxed); }
 
  private:

@@ -53,13 +53,4 @@ bool SourceGate::try_pace_flow(uint64_t source_hash, const rules::CompiledServic
   return time_to_next_pause != 0us && time_to_next_pause < kPauseInterval - kPauseDuration;
 }
 
-bool SourceGate::try_take_tokens(const Address& address, uint32_t budget_index, uint32_t rate, Instant now,
-                                 uint32_t count, std::chrono::milliseconds burst) {
-  if (rate == 0) return false;
-  const Address source = rules::to_source(address);
-  const Microseconds cost((uint64_t{count} * 1'000'000 + rate - 1) / rate);
-  return rates_.charge_source(hash_(std::array{source.high, source.low, uint64_t{budget_index}}), now, cost, burst) <=
-         burst;
-}
-
 }  // namespace seawall::filter

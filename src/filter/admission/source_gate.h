@@ -23,6 +23,8 @@ class SourceGate {
     bool has_refusals = false;
   };
 
+  static constexpr std::chrono::milliseconds kBurst{500};
+
   explicit SourceGate(const KeyedHash& hash) : hash_(hash) {}
 
   void add_notices(std::span<const SourceNotice> notices, Instant now);
@@ -41,7 +43,22 @@ class SourceGate {
 
   /// Takes `count` tokens of a rule's rate per source. `budget_index` identifies the rule.
   bool try_take_tokens(const Address& source, uint32_t budget_index, uint32_t rate, Instant now, uint32_t count = 1,
-                       std::chrono::milliseconds burst = std::chrono::milliseconds(500));
+                       std::chrono::milliseconds burst = kBurst) {
+    return try_take_tokens(prefetch_tokens(source, budget_index), rate, now, count, burst);
+  }
+  /// The same in two steps, so that the cache misses of a batch overlap. This one returns the `hash` for the next.
+  [[gnu::always_inline]] uint64_t prefetch_tokens(const Address& address, uint32_t budget_index) const {
+    const Address source = rules::to_source(address);
+    // The lower half of a source is at most 48 bits.
+    const uint64_t hash = hash_(source.high, source.low | uint64_t{budget_index} << 48);
+    rates_.prefetch_source(hash);
+    return hash;
+  }
+  [[gnu::always_inline]] bool try_take_tokens(uint64_t hash, uint32_t rate, Instant now, uint32_t count = 1,
+                                              std::chrono::milliseconds burst = kBurst) {
+    const SourceRateTable::Microseconds cost((uint64_t{count} * 1'000'000 + rate - 1) / std::max(rate, 1U));
+    return rate != 0 && rates_.charge_source(hash, now, cost, burst) <= burst;
+  }
 
   void prefault_memory() const {
     refusals_.prefault_memory();

@@ -5,8 +5,10 @@
 #include <atomic>
 #include <cstdint>
 
+#include "base/branchless.h"
 #include "base/huge_array.h"
 #include "base/keyed_hash.h"
+#include "base/prefetch.h"
 #include "base/time.h"
 
 namespace seawall::filter {
@@ -20,41 +22,51 @@ class SourceRateTable {
   using Microseconds = std::chrono::microseconds;
 
   /// Adds `cost` to the debt of `hash` unless that exceeds `tolerance`. Returns the debt before.
-  Microseconds charge_source(uint64_t hash, Instant now, Microseconds cost, Microseconds tolerance) {
+  [[gnu::always_inline]] Microseconds charge_source(uint64_t hash, Instant now, Microseconds cost,
+                                                    Microseconds tolerance) {
     const auto time = static_cast<uint64_t>(now.time_since_epoch() / Microseconds(1));
     const auto get_debt = [time](uint64_t word) {
-      const Microseconds debt((word - time) & kTimeMask);
-      return debt > kDebtMax || word == 0 ? Microseconds(0) : debt;
+      const uint64_t debt = (word - time) & kTimeMask;
+      return debt & -to_opaque_count((debt <= kDebtMax) & (word != 0));
     };
     const uint64_t fingerprint = hash << kTimeBitCount;
-    auto& line = lines_[reduce_to_range(hash, lines_.size())].slots;
-    auto& slot = *std::ranges::min_element(line, {}, [&](const std::atomic<uint64_t>& candidate) {
-      const uint64_t word = candidate.load(std::memory_order_relaxed);
-      return (word & ~kTimeMask) == fingerprint ? Microseconds(-1) : get_debt(word);
-    });
-    const uint64_t word = slot.load(std::memory_order_relaxed);
-    const Microseconds debt = (word & ~kTimeMask) == fingerprint ? get_debt(word) : Microseconds(0);
+    auto& slots = lines_[reduce_to_range(hash, lines_.size())].slots;
+    // Without branches, because spoofed sources make every comparison unpredictable. The source's own slot ranks first.
+    uint64_t best_rank = UINT64_MAX;
+#pragma GCC unroll 4
+    for (size_t index = 0; index < kSlotCount; ++index) {
+      const uint64_t word = slots[index].load(std::memory_order_relaxed);
+      best_rank = std::min(
+          best_rank,
+          (to_opaque_count((word ^ fingerprint) > kTimeMask) * kOtherSource + get_debt(word)) * kSlotCount + index);
+    }
+    const uint64_t best_debt = best_rank / kSlotCount;
+    const Microseconds debt(best_debt < kOtherSource ? best_debt : 0);
     if (debt <= tolerance) {
-      slot.store(fingerprint | ((time + std::min(debt + cost, kDebtMax).count()) & kTimeMask),
-                 std::memory_order_relaxed);
+      slots[best_rank % kSlotCount].store(
+          fingerprint | ((time + std::min<uint64_t>((debt + cost).count(), kDebtMax)) & kTimeMask),
+          std::memory_order_relaxed);
     }
     return debt;
   }
 
+  void prefetch_source(uint64_t hash) const { prefetch_memory(&lines_[reduce_to_range(hash, lines_.size())]); }
   void prefault_memory() const { lines_.prefault(); }
 
  private:
   static constexpr int kTimeBitCount = 40;
   static constexpr uint64_t kTimeMask = (uint64_t{1} << kTimeBitCount) - 1;
   /// The time wraps, so a larger debt is a time in the past.
-  static constexpr Microseconds kDebtMax = std::chrono::seconds(20);
+  static constexpr uint64_t kDebtMax = Microseconds(std::chrono::seconds(20)).count();
+  static constexpr uint64_t kOtherSource = kDebtMax + 1;
+  static constexpr size_t kSlotCount = 4;
 
-  struct alignas(64) Line {
+  struct alignas(32) Line {
     /// From the high bits: fingerprint (24), the microsecond until which the rate is spent (40).
-    std::array<std::atomic<uint64_t>, 8> slots;
+    std::array<std::atomic<uint64_t>, kSlotCount> slots;
   };
 
-  HugeArray<Line> lines_{32'768};
+  HugeArray<Line> lines_{65'536};
 };
 
 }  // namespace seawall::filter

@@ -7,6 +7,7 @@
 #include "base/branchless.h"
 #include "filter/overload/answered_syns.h"
 #include "filter/prefix_finder.h"
+#include "filter/screening.h"
 #include "rules/model/reflector_ports.h"
 
 namespace seawall::filter {
@@ -17,6 +18,11 @@ constexpr uint32_t kQuietCountMax = 8;
 
 /// The misses per second to quiet addresses that a worker classifies at the last level.
 constexpr uint32_t kQuietAddressRate = 64'000;
+/// A packet from a low port counts eightfold in that selection, so that a thin reflection leaves the rate to joins.
+constexpr unsigned kLowPortCountShift = 3;
+static_assert(AddressMissCounters::kQuietCountMax << kLowPortCountShift <= AddressMissCounters::kCountMax);
+
+constexpr size_t kPrefetchDistance = 32;
 
 // The lowest bits of a target's hash.
 constexpr uint64_t kSynFlag = 1;
@@ -66,12 +72,15 @@ void LoadShedder::shed_misses(const BatchContext& context) {
   if (!update_miss_ratio(context.overload_level)) return;
   begin_batch(context);
   kept_bits_ = {};
+  std::memcpy(batch_.verdicts.data(), kOverloadVerdicts.data(), batch_.datagrams.size() * sizeof(Verdict));
+  for (const size_t index : batch_.hits) batch_.verdicts[index] = {};
   IndexList portless;
   if (batch_.has_portless_packets)
     batch_.misses.move_if(portless, [this](size_t index) { return !batch_.has_ports(index); });
   if (is_sessions_only(context)) {
     select_by_address();
   } else {
+    deny_reflected_misses(batch_, *context.rules, rule_counters_);
     select_by_service(context);
     if (context.overload_level < OverloadLevel::kQuietServicesOnly) select_by_flow(context);
   }
@@ -141,6 +150,16 @@ bool LoadShedder::update_miss_ratio(OverloadLevel level) {
                                              static_cast<uint8_t>(batch_.headers[index].kind));
 }
 
+[[gnu::always_inline]] inline uint32_t LoadShedder::get_address_counter_index(size_t index) const {
+  using Kind = AddressMissCounters::Kind;
+  const uint16_t header_kind = batch_.headers[index].kind;
+  const size_t is_later_segment = to_opaque_count((header_kind & (kTcpSyn | rules::HeaderScreen::kUdpKind)) == 0);
+  const size_t has_low_port = to_opaque_count(batch_.keys[index].low_port_cell < LowPortIndex::kHighPortCell);
+  const size_t kind = std::max(is_later_segment * static_cast<size_t>(Kind::kLaterTcpSegment),
+                               has_low_port * static_cast<size_t>(Kind::kLowSourcePort));
+  return AddressMissCounters::get_index(batch_.get_destination_digest(index), static_cast<Kind>(kind));
+}
+
 [[gnu::noinline]] void LoadShedder::select_by_service(const BatchContext& context) {
   IndexList& others = batch_.misses;
   uint64_t flags = 0;
@@ -173,15 +192,24 @@ bool LoadShedder::update_miss_ratio(OverloadLevel level) {
 }
 
 [[gnu::noinline]] void LoadShedder::select_by_address() {
-  const auto get_counter_index = [this](size_t index) {
-    return AddressMissCounters::get_index(batch_.get_destination_digest(index));
-  };
-  batch_.misses.remove_if([&](size_t index) { return address_counters_.is_flooded(get_counter_index(index)); });
-  for (const size_t index : batch_.misses) {
-    const uint32_t count = address_counters_.add_miss(get_counter_index(index));
-    if (count <= AddressMissCounters::kQuietCountMax && quiet_address_selector_.select_packet(count))
-      keep_packet(index);
-  }
+  // A wide flood just above the quiet rate, or one that has only now reached this level, has every packet counted. No
+  // branch depends on those counts, so their cache misses overlap.
+  IndexList& misses = batch_.misses;
+  PerPacket<uint32_t> counter_indexes;
+  misses.remove_if([&](size_t index) {
+    return address_counters_.is_flooded(counter_indexes[index] = get_address_counter_index(index));
+  });
+  for (const size_t index : misses) address_counters_.prefetch_count(counter_indexes[index]);
+  PerPacket<uint8_t> counts;
+  misses.remove_if([&](size_t index) {
+    const uint32_t count = address_counters_.add_miss(counter_indexes[index]);
+    const bool has_low_port =
+        AddressMissCounters::get_kind(counter_indexes[index]) == AddressMissCounters::Kind::kLowSourcePort;
+    counts[index] = static_cast<uint8_t>(count << (has_low_port ? kLowPortCountShift : 0));
+    return count > AddressMissCounters::kQuietCountMax;
+  });
+  misses.remove_if([&](size_t index) { return !quiet_address_selector_.select_packet(counts[index]); });
+  for (const size_t index : misses) keep_packet(index);
 }
 
 void LoadShedder::credit_hit(const ServiceCounter& counter) {
@@ -238,7 +266,7 @@ inline bool LoadShedder::select_miss(const ServiceCounter& counter, uint32_t sam
       MissCounters::is_allowed(*counter.record, counter.index) ? allowed_selector_ : flood_selector_;
   if (counter.index != MissCounters::kPortlessIndex && selector.selects_less_than_one_in(kMissPeriod, count)) {
     flooded_targets_.insert_target(target_hashes_[counter.packet_index]);
-    address_counters_.mark_flooded(AddressMissCounters::get_index(batch_.get_destination_digest(counter.packet_index)));
+    address_counters_.mark_flooded(get_address_counter_index(counter.packet_index));
   } else if (sample_period != 1) {
     flooded_targets_.erase_target(target_hashes_[counter.packet_index]);
   }
@@ -276,8 +304,9 @@ inline bool LoadShedder::select_miss(const ServiceCounter& counter, uint32_t sam
     attempts.move_if(reflected, [this](size_t index) { return (target_hashes_[index] & kReflectedFlag) != 0; });
   }
   for (const uint16_t index : reflected) hint_prefilter.prefetch(batch_.keys[index].hash);
-#pragma GCC unroll 4
-  for (const uint16_t index : attempts) sketch.prefetch(batch_.keys[index].hash);
+  const uint16_t* unfetched = attempts.begin();
+  while (unfetched != attempts.begin() + std::min(kPrefetchDistance, attempts.size()))
+    sketch.prefetch(batch_.keys[*unfetched++].hash);
 
   PerPacket<uint16_t> candidate_storage;
   uint16_t* candidate_end = candidate_storage.data();
@@ -295,6 +324,7 @@ inline bool LoadShedder::select_miss(const ServiceCounter& counter, uint32_t sam
   const uint64_t syn_flag = state_.unused_answers.is_empty(time) ? 0 : kSynFlag;
   uint16_t* syn_end = syns.get_end();
   for (const uint16_t index : attempts) {
+    if (unfetched != attempts.end()) sketch.prefetch(batch_.keys[*unfetched++].hash);
     const uint64_t hash = batch_.keys[index].hash;
     *candidate_end = *syn_end = index;
     candidate_end += to_opaque_count(entry_prefilter.may_contain(hash, time));
@@ -327,8 +357,6 @@ inline bool LoadShedder::select_miss(const ServiceCounter& counter, uint32_t sam
 }
 
 void LoadShedder::collect_kept_packets() {
-  std::memcpy(batch_.verdicts.data(), kOverloadVerdicts.data(), batch_.datagrams.size() * sizeof(Verdict));
-  for (const size_t index : batch_.hits) batch_.verdicts[index] = {};
   batch_.misses.clear();
   for (size_t word_index = 0; 64 * word_index < batch_.datagrams.size(); ++word_index) {
     for (uint64_t word = kept_bits_[word_index]; word != 0; word &= word - 1) {

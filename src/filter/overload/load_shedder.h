@@ -5,6 +5,7 @@
 #include <span>
 #include <utility>
 
+#include "filter/counters.h"
 #include "filter/overload/address_miss_counters.h"
 #include "filter/overload/fair_selector.h"
 #include "filter/overload/flooded_target_cache.h"
@@ -21,9 +22,11 @@ namespace seawall::filter {
 /// It never forwards: the later stages classify whatever it keeps. See journal/shedding.md.
 class LoadShedder {
  public:
-  LoadShedder(SharedState& state, PacketBatch& batch) : state_(state), batch_(batch) {}
+  LoadShedder(SharedState& state, PacketBatch& batch, RuleCounters& rule_counters)
+      : state_(state), batch_(batch), rule_counters_(rule_counters) {}
 
-  /// Removes packets from the batch's misses, with Reason::kOverload. `context` has rules and an overload level.
+  /// Removes packets from the batch's misses, with Reason::kOverload or the denial of a rule. `context` has rules and
+  /// an overload level.
   void shed_misses(const BatchContext& context);
 
   /// Gives the service of `packet`, which an allow rule has passed, a class of its own. Call it without an overload
@@ -55,6 +58,7 @@ class LoadShedder {
 
   uint64_t hash_target(uint32_t destination_digest, SlotState key, uint8_t tcp_flags) const;
   uint64_t store_target_hash(size_t index);
+  uint32_t get_address_counter_index(size_t index) const;
   Address get_destination(size_t index) const { return batch_.get_addresses(index).second; }
   /// A packet whose address is not in enforce mode is kept, and gets no counter.
   std::span<const ServiceCounter> find_counters(const IndexList& indexes, const rules::RuleSet& rules);
@@ -66,6 +70,7 @@ class LoadShedder {
 
   SharedState& state_;
   PacketBatch& batch_;
+  RuleCounters& rule_counters_;
   MissCounters miss_counters_;
   AddressMissCounters address_counters_;
   FloodedTargetCache flooded_targets_{state_.flow_hash(6)};

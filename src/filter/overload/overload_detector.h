@@ -24,6 +24,10 @@ class OverloadDetector {
   static constexpr Duration kSessionsOnlyAge = std::chrono::milliseconds(40);
   /// A lightly loaded worker that was descheduled has old packets too, but fewer than this.
   static constexpr uint64_t kBacklogPacketCountMin = 65'536;
+  /// A worker that gets little CPU time needs most of a second to read that many. Its backlog's age grows while it
+  /// reads, whereas that of a descheduled worker falls from the first read.
+  static constexpr Duration kStarvedAgeIncrease = std::chrono::milliseconds(100);
+  static constexpr uint64_t kStarvedPacketCountMin = 8192;
   /// The backlog would return as soon as shedding ends, so it lasts this much longer, unless the worker becomes idle.
   static constexpr Duration kHoldDuration = std::chrono::seconds(2);
   /// Above this, the bursts of a flood delay players by milliseconds.
@@ -52,14 +56,17 @@ class OverloadDetector {
   /// `backlog_age` is DatagramPort::get_backlog_age after the worker's latest read, which returned `packet_count`
   /// packets.
   OverloadLevel update_level(Instant now, Duration backlog_age, uint64_t packet_count) {
+    if (backlog_packet_count_ == 0) backlog_start_age_ = backlog_age;
     backlog_packet_count_ = backlog_age > kBacklogAgeMin ? backlog_packet_count_ + packet_count : 0;
-    if (backlog_packet_count_ <= kBacklogPacketCountMin || backlog_age <= kStartAge) {
+    const bool is_starved =
+        backlog_packet_count_ > kStarvedPacketCountMin && backlog_age > backlog_start_age_ + kStarvedAgeIncrease;
+    if (!is_starved && (backlog_packet_count_ <= kBacklogPacketCountMin || backlog_age <= kStartAge)) {
       return now < hold_end_ ? OverloadLevel::kModerate : OverloadLevel::kNone;
     }
     hold_end_ = now + kHoldDuration;
     window_has_backlog_ = true;
     if (backlog_age > kQuietServicesOnlyAge && is_selection_costly_ &&
-        backlog_packet_count_ > 3 * kBacklogPacketCountMin) {
+        (is_starved || backlog_packet_count_ > 3 * kBacklogPacketCountMin)) {
       return backlog_age > kSessionsOnlyAge ? OverloadLevel::kSessionsOnly : OverloadLevel::kQuietServicesOnly;
     }
     if (backlog_age > kCriticalAge) return OverloadLevel::kCritical;
@@ -68,6 +75,7 @@ class OverloadDetector {
 
  private:
   uint64_t backlog_packet_count_ = 0;
+  Duration backlog_start_age_{};
   Instant hold_end_ = Instant::min();
   Instant window_start_;
   Duration window_cpu_time_{};

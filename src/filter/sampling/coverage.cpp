@@ -27,9 +27,9 @@ bool is_reason(std::string_view name, Reason reason) { return name == get_text(r
 
 /// Returns true if the verdict is what the rule set intends, whether or not the flow ever gets a session.
 bool is_intended(std::string_view reason) {
-  return std::ranges::any_of(
-      std::array{Reason::kDenyRule, Reason::kBlockRule, Reason::kRateLimit, Reason::kQuery, Reason::kQueryBudget},
-      [&](Reason intended) { return is_reason(reason, intended); });
+  return std::ranges::any_of(std::array{Reason::kDenyRule, Reason::kBlockRule, Reason::kCustomerRule,
+                                        Reason::kRateLimit, Reason::kQuery, Reason::kQueryBudget},
+                             [&](Reason intended) { return is_reason(reason, intended); });
 }
 
 absl::flat_hash_map<SessionKey, SampledFlow> group_by_flow(std::span<const Sample> samples, uint32_t period) {

@@ -1,6 +1,22 @@
 #include "filter/sampling/sample.h"
 
+#include "packet/parser.h"
+#include "rules/lookup/customer_matcher.h"
+
 namespace seawall::filter {
+
+NamedVerdict name_verdict(Verdict verdict, const rules::RuleSet* rules, ByteView frame) {
+  NamedVerdict named{verdict.get_disposition(), verdict.is_observed, get_text(verdict.reason).name};
+  if (verdict.rule_index == Verdict::kNoRule) return named;
+  if (verdict.reason != Reason::kCustomerRule) {
+    named.rule = rules->get_rules()[verdict.rule_index].name;
+  } else if (Packet packet{}; parse_frame(frame, packet) == ParseResult::kOk && packet.has_ports()) {
+    const rules::CustomerProgram program = rules->get_customer_rules()->find_program(
+        {packet.destination, static_cast<Transport>(packet.protocol), packet.destination_port});
+    if (!program.is_null()) named.rule = program.get_rule_name(verdict.rule_index);
+  }
+  return named;
+}
 
 void encode_sample(const Sample& sample, Bytes& output) {
   ByteWriter writer(output);

@@ -20,11 +20,8 @@ struct NamedVerdict {
   std::string_view rule;  ///< Empty if no rule decided.
 };
 
-/// `rules` must be the rule set under which `verdict` was made.
-inline NamedVerdict name_verdict(Verdict verdict, const rules::RuleSet* rules) {
-  return {verdict.get_disposition(), verdict.is_observed, get_text(verdict.reason).name,
-          verdict.rule_index == Verdict::kNoRule ? std::string_view() : rules->get_rules()[verdict.rule_index].name};
-}
+/// `rules` must be the rule set under which the Ethernet `frame` got `verdict`.
+NamedVerdict name_verdict(Verdict verdict, const rules::RuleSet* rules, ByteView frame);
 
 /// One sampled packet. The views refer to the memory that it was taken or decoded from.
 struct Sample {

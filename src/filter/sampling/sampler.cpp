@@ -56,11 +56,15 @@ inline bool Sampler::may_be_in_prefix(const std::pair<Address, Address>& address
 }
 
 bool Sampler::is_requested(ByteView datagram) const {
-  if (!options_.prefix) return datagram.size() > kVxlanHeaderSize;
+  if (!options_.prefix && !options_.services) return datagram.size() > kVxlanHeaderSize;
   Packet packet{};
   const ParseResult result = parse_datagram(datagram, packet);
-  return (result == ParseResult::kOk || result == ParseResult::kMalformedTransport) &&
-         (options_.prefix->contains(packet.source) || options_.prefix->contains(packet.destination));
+  if (result != ParseResult::kOk && result != ParseResult::kMalformedTransport) return false;
+  if (options_.prefix) return options_.prefix->contains(packet.source) || options_.prefix->contains(packet.destination);
+  if (result != ParseResult::kOk || !packet.has_ports())
+    return options_.services->has_whole_address(packet.destination);
+  return options_.services->matches(packet.destination, static_cast<Transport>(packet.protocol),
+                                    packet.destination_port);
 }
 
 void Sampler::sample_batch(const Filter& filter, std::span<const ByteView> datagrams, std::span<const Verdict> verdicts,
@@ -86,13 +90,15 @@ void Sampler::sample_datagrams(const Stage& stage, std::span<const ByteView> dat
     const auto flow_bits = static_cast<uint32_t>(flow_hash >> 16);
     if (options_.is_by_flow && ((flow_bits & (period - 1)) != 0 || flow_hash == 0)) continue;
     if (options_.prefix && flow_hash != 0 && !may_be_in_prefix(stage.get_addresses(index))) continue;
+    if (options_.services && flow_hash != 0 && !options_.services->has_address(stage.get_addresses(index).second))
+      continue;
     const Duration time = std::max(context.now - start_, Duration::zero());
     if (options_.is_drops_only && get_disposition(verdicts[index].reason) == Disposition::kForward) continue;
     if (options_.is_by_flow && !select_flow_packet(flow_hash, verdicts[index], time)) continue;
     if (!is_requested(datagrams[index])) continue;
     const ByteView frame = datagrams[index].subspan(kVxlanHeaderSize);
     append_sample({time, period, flow_bits, static_cast<uint32_t>(frame.size()),
-                   name_verdict(verdicts[index], context.rules),
+                   name_verdict(verdicts[index], context.rules, frame),
                    frame.first(std::min<size_t>(frame.size(), options_.snap_length))});
   }
 }

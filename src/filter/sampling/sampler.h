@@ -9,6 +9,7 @@
 #include "filter/filter.h"
 #include "filter/sampling/flow_selector.h"
 #include "filter/sampling/sample.h"
+#include "session/service_selector.h"
 
 namespace seawall::filter {
 
@@ -17,8 +18,9 @@ struct SamplerOptions {
   uint32_t snap_length = 128;
   /// Selects some flows, and the packets of each that FlowSelector passes, instead of independent packets.
   bool is_by_flow = false;
-  std::optional<Prefix> prefix;  ///< Only packets from or to it.
-  bool is_drops_only = false;    ///< Only packets that are not forwarded, or would not be in enforce mode.
+  std::optional<Prefix> prefix;             ///< Only packets from or to it.
+  bool is_drops_only = false;               ///< Only packets that are not forwarded, or would not be in enforce mode.
+  std::optional<ServiceSelector> services;  ///< Only packets to them. It excludes `prefix`.
 };
 
 /// Collects a bounded sample of the classified packets for one reader, at a cost that does not grow with the traffic.

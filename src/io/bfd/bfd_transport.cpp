@@ -1,6 +1,5 @@
 #include "io/bfd/bfd_transport.h"
 
-#include <absl/time/time.h>
 #include <poll.h>
 #include <pthread.h>
 #include <sodium.h>
@@ -17,6 +16,7 @@
 #include "base/error.h"
 #include "io/bfd/bfd_socket.h"
 #include "io/clock.h"
+#include "io/thread/poll_timer.h"
 #include "io/thread/thread_priority.h"
 
 namespace seawall {
@@ -206,15 +206,16 @@ class BfdTransport::Implementation {
 
   void wait_for_input(Instant deadline) {
     const Instant now = read_clock();
-    const timespec timeout = absl::ToTimespec(absl::FromChrono(std::max(deadline, now) - now));
-    if (ppoll(descriptors_.data(), descriptors_.size(), &timeout, nullptr) > 0 && descriptors_.back().revents != 0) {
+    descriptors_.front() = timer_.start_timeout(std::max(deadline, now) - now);  // `deadline` may be Instant::min().
+    if (poll(descriptors_.data(), descriptors_.size(), -1) > 0 && descriptors_.back().revents != 0) {
       eventfd_t wake_count = 0;
       eventfd_read(wake_event_.get(), &wake_count);
     }
   }
 
   FileDescriptor wake_event_;
-  std::vector<pollfd> descriptors_;
+  PollTimer timer_;
+  std::vector<pollfd> descriptors_ = std::vector<pollfd>(1);  ///< The timer, the sockets, and the wake-up event.
   /// Held across the health callback and the transmission, so a query never sees one without the other.
   mutable std::mutex mutex_;
   std::deque<EndpointSessions> endpoints_;

@@ -46,8 +46,8 @@ void InterfaceMonitor::monitor_interface(const std::stop_token& stop) {
     try {
       if (const auto interface = find_network_interface(interface_name_); interface != bound_interface_) {
         if (std::exchange(bound_interface_, std::nullopt)) {
-          spdlog::warn("{} {} was {}; only the node's ordinary sockets carry packets until it is bound again", key_,
-                       interface_name_, interface ? "changed" : "removed");
+          spdlog::warn("{} {} was {}; it is not used until it is bound again", key_, interface_name_,
+                       interface ? "changed" : "removed");
           release_binding(stop);
         }
         if (interface && !stop.stop_requested()) {

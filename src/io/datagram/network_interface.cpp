@@ -4,9 +4,11 @@
 #include <linux/ethtool.h>
 #include <linux/sockios.h>
 #include <net/if.h>
+#include <net/if_arp.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
@@ -15,12 +17,29 @@
 namespace seawall {
 namespace {
 
+FileDescriptor open_query_socket(const std::string& name) {
+  FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (!socket) throw_system_error("cannot create a socket to query interface {}", name);
+  return socket;
+}
+
 /// Returns false if the interface does not exist or does not support `command`.
 bool try_interface_ioctl(const std::string& name, unsigned command, ifreq& request) {
-  const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  if (!socket) throw_system_error("cannot create a socket to query interface {}", name);
   return name.copy(request.ifr_name, sizeof(request.ifr_name) - 1) == name.size() &&
-         ioctl(socket.get(), command, &request) == 0;
+         ioctl(open_query_socket(name).get(), command, &request) == 0;
+}
+
+void visit_local_addresses(const std::function<void(const ifaddrs&, const Address&)>& visit) {
+  ifaddrs* entries = nullptr;
+  if (getifaddrs(&entries) != 0) throw_system_error("cannot list the addresses of this machine");
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(entries, freeifaddrs);
+  for (const ifaddrs* entry = entries; entry != nullptr; entry = entry->ifa_next) {
+    const int family = entry->ifa_addr == nullptr ? AF_UNSPEC : entry->ifa_addr->sa_family;
+    if (family != AF_INET && family != AF_INET6) continue;
+    SocketAddress address;
+    std::memcpy(&address.ipv6, entry->ifa_addr, family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
+    visit(*entry, address.to_endpoint().address);
+  }
 }
 
 bool try_ethtool_command(const std::string& name, void* command) {
@@ -46,23 +65,41 @@ std::optional<NetworkInterface> find_network_interface(const std::string& name) 
   return interface;
 }
 
-unsigned read_interface_mtu(const Address& address) {
-  ifaddrs* entries = nullptr;
-  if (getifaddrs(&entries) != 0) return 0;
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(entries, freeifaddrs);
-  SocketAddress candidate = SocketAddress::from_endpoint({address});
-  for (const ifaddrs* entry = entries; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != candidate.generic.sa_family) continue;
-    std::memcpy(&candidate.ipv6, entry->ifa_addr, candidate.get_size());
-    if (candidate.to_endpoint().address != address || (entry->ifa_flags & IFF_LOOPBACK) != 0) continue;
-    ifreq request{};
-    try {
-      return try_interface_ioctl(entry->ifa_name, SIOCGIFMTU, request) ? request.ifr_mtu : 0;
-    } catch (const Error&) {  // The process has no free descriptor.
-      return 0;
-    }
+bool has_carrier(const std::string& name) {
+  // IFF_RUNNING follows the carrier by up to a second.
+  if (ethtool_value link{ETHTOOL_GLINK}; try_ethtool_command(name, &link)) return link.data != 0;
+  ifreq request{};
+  return try_interface_ioctl(name, SIOCGIFFLAGS, request) && (request.ifr_flags & IFF_RUNNING) != 0;
+}
+
+std::optional<MacAddress> find_neighbour(const std::string& interface_name, const Address& address) {
+  arpreq request{.arp_pa = SocketAddress::from_endpoint({address}).generic};
+  interface_name.copy(request.arp_dev, sizeof(request.arp_dev) - 1);
+  if (ioctl(open_query_socket(interface_name).get(), SIOCGARP, &request) != 0 || (request.arp_flags & ATF_COM) == 0) {
+    return std::nullopt;
   }
-  return 0;
+  MacAddress mac_address{};
+  std::copy_n(request.arp_ha.sa_data, mac_address.size(), mac_address.begin());
+  return mac_address;
+}
+
+std::set<Address> list_local_addresses() {
+  std::set<Address> addresses;
+  visit_local_addresses([&](const ifaddrs& /*entry*/, const Address& address) { addresses.insert(address); });
+  return addresses;
+}
+
+unsigned read_interface_mtu(const Address& address) {
+  unsigned mtu = 0;
+  try {
+    visit_local_addresses([&](const ifaddrs& entry, const Address& candidate) {
+      if (mtu != 0 || candidate != address || (entry.ifa_flags & IFF_LOOPBACK) != 0) return;
+      if (ifreq request{}; try_interface_ioctl(entry.ifa_name, SIOCGIFMTU, request)) mtu = request.ifr_mtu;
+    });
+  } catch (const Error&) {  // The process has no free descriptor.
+    return 0;
+  }
+  return mtu;
 }
 
 bool is_rss_ignoring_udp_ports(const std::string& name) {

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,15 @@ struct NetworkInterface {
 
 /// Returns nothing if the calling thread's network namespace has no interface `name`.
 std::optional<NetworkInterface> find_network_interface(const std::string& name);
+
+/// Returns whether the interface is up and has a link.
+bool has_carrier(const std::string& name);
+
+/// Returns the MAC address in the kernel's ARP entry for the IPv4 `address` on an interface.
+std::optional<MacAddress> find_neighbour(const std::string& interface_name, const Address& address);
+
+/// Returns the addresses of all interfaces.
+std::set<Address> list_local_addresses();
 
 /// Returns the MTU of the interface that has `address`. Zero if only a loopback interface has it, or the query fails.
 unsigned read_interface_mtu(const Address& address);

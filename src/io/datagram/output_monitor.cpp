@@ -21,15 +21,21 @@ std::string find_send_failure(int descriptor, const Endpoint& destination) {
 
 }  // namespace
 
-OutputMonitor::OutputMonitor(const Address& source, std::vector<Endpoint> destinations)
-    : socket_(bind_udp_socket({.local = {source}, .buffer_bytes = 4096})), destinations_(std::move(destinations)) {}
+OutputMonitor::OutputMonitor(const Address& source, std::vector<Endpoint> destinations, FailureFinder find_failure)
+    : socket_(bind_udp_socket({.local = {source}, .buffer_bytes = 4096})),
+      destinations_(std::move(destinations)),
+      find_failure_(std::move(find_failure)) {
+  check_output(0);
+}
 
 bool OutputMonitor::check_output(uint64_t send_failure_count) {
-  if (std::exchange(send_failure_count_, send_failure_count) == send_failure_count && refused_bits_ == 0) return false;
+  const bool has_new_failures = std::exchange(send_failure_count_, send_failure_count) != send_failure_count;
+  if (!has_new_failures && refused_bits_ == 0 && !find_failure_) return false;
   uint64_t refused_bits = 0;
   std::string failure;
   for (size_t index = 0; index < destinations_.size(); ++index) {
-    failure = find_send_failure(socket_->get_descriptor(), destinations_[index]);
+    failure = find_failure_ ? find_failure_(destinations_[index])
+                            : find_send_failure(socket_->get_descriptor(), destinations_[index]);
     refused_bits |= uint64_t{!failure.empty()} << index;
     if (!failure.empty() && !is_refused(index)) spdlog::error("withdrawing from a router: {}", failure);
     if (failure.empty() && is_refused(index)) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 #include <string>
 #include <vector>
@@ -12,8 +13,11 @@ namespace seawall {
 /// Detects that the kernel refuses every datagram to a destination, as without a route, and that this has ended.
 class OutputMonitor {
  public:
-  /// There are at most 64 `destinations`.
-  OutputMonitor(const Address& source, std::vector<Endpoint> destinations);
+  /// Returns why a destination is refused, or an empty string.
+  using FailureFinder = std::function<std::string(const Endpoint&)>;
+
+  /// There are at most 64 `destinations`. If `find_failure` is set, every check calls it and sends nothing.
+  OutputMonitor(const Address& source, std::vector<Endpoint> destinations, FailureFinder find_failure = {});
 
   /// Call it periodically, from one thread, with the total of the workers' send failures. It sends an empty datagram to
   /// each destination if that has risen or one was refused. Returns whether a result of is_refused has changed.
@@ -28,6 +32,7 @@ class OutputMonitor {
  private:
   std::shared_ptr<SocketQueue> socket_;
   std::vector<Endpoint> destinations_;
+  FailureFinder find_failure_;
   uint64_t send_failure_count_ = 0;
   std::atomic<uint64_t> refused_bits_ = 0;
   mutable std::mutex mutex_;  ///< Guards failure_.

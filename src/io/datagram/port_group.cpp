@@ -16,14 +16,20 @@ struct PortGroup::Queues {
   SharedSockets udp_sockets;
   std::unique_ptr<SocketQueue> gre_socket;
   std::unique_ptr<SourcePorts> source_ports;
-  /// Changes with either binding. Relaxed loads suffice, because the monitors' mutexes order the bindings.
+  /// Changes with each binding and with the routed link. Relaxed loads suffice, because their mutexes order them.
   std::atomic<uint64_t> generation = 1;
+  std::unique_ptr<RoutedLink> routed_link;
   XdpLink xdp_link;
+  XdpLink output_link;
   std::unique_ptr<InterfaceMonitor> xdp_monitor;
+  std::unique_ptr<InterfaceMonitor> output_monitor;  ///< Only if a routed link has two interfaces.
   std::unique_ptr<InterfaceMonitor> tap_monitor;
 
   std::shared_ptr<XdpBinding> get_xdp_binding() const {
     return xdp_monitor ? std::static_pointer_cast<XdpBinding>(xdp_monitor->get_binding()) : nullptr;
+  }
+  std::shared_ptr<XdpBinding> get_output_binding() const {
+    return output_monitor ? std::static_pointer_cast<XdpBinding>(output_monitor->get_binding()) : get_xdp_binding();
   }
   std::shared_ptr<InterfaceBinding> get_tap_binding() const {
     return tap_monitor ? tap_monitor->get_binding() : nullptr;
@@ -35,12 +41,25 @@ struct PortGroup::Queues {
       return nullptr;
     }
     try {
-      return std::make_shared<XdpBinding>(xdp_link, interface, options.udp.local, options.accepts_gre,
+      return std::make_shared<XdpBinding>(xdp_link, interface, XdpSteering{options.udp.local, options.accepts_gre},
                                           options.port_count);
     } catch (const XdpUnsupportedError& error) {
       spdlog::warn("{}; using UDP sockets", error.what());
       return nullptr;
     }
+  }
+  /// No socket can replace AF_XDP here, so an unsuitable interface is an error.
+  std::shared_ptr<InterfaceBinding> bind_routed(const NetworkInterface& interface) {
+    if (interface.driver == "bonding") throw Error("{} is a bond, which routed delivery cannot use", interface.name);
+    if (interface.mtu > XdpBinding::kMtuMax) {
+      throw Error("{} has MTU {}, and routed delivery allows at most {}; lower it here and on the router",
+                  interface.name, interface.mtu, XdpBinding::kMtuMax);
+    }
+    // Drivers send in zero-copy mode only with a program, so the output interface gets the one for tunnels.
+    const bool is_input = interface.name == options.routed_link->input_interface;
+    XdpSteering steering{options.udp.local};
+    if (is_input) steering.local_address_map = routed_link->get_local_address_map();
+    return std::make_shared<XdpBinding>(is_input ? xdp_link : output_link, interface, steering, options.port_count);
   }
   std::shared_ptr<InterfaceBinding> bind_tap(const NetworkInterface& interface) const {
     auto binding = std::make_shared<TapBinding>(interface, options.port_count, options.udp.buffer_bytes);
@@ -65,7 +84,9 @@ class PortGroup::Port final : public UdpPort {
 
   void send_flows(std::span<const ByteView> payloads, std::span<const uint32_t> flow_hashes,
                   const Endpoint& destination) override {
-    if (!queues_->source_ports || flow_hashes.empty()) {
+    if (neighbours_) {
+      send_routed(payloads, destination);
+    } else if (!queues_->source_ports || flow_hashes.empty()) {
       UdpPort::send_flows(payloads, flow_hashes, destination);
     } else if (XdpSender* sender = find_xdp_sender(destination); sender == nullptr || !sender->prepare_batch()) {
       send_from_source_ports(payloads, flow_hashes.data(), destination);
@@ -83,6 +104,18 @@ class PortGroup::Port final : public UdpPort {
     std::vector<uint32_t> flow_hashes;
   };
 
+  void send_routed(std::span<const ByteView> payloads, const Endpoint& next_hop) {
+    size_t sent_count = 0;
+    if (const auto* gateway = neighbours_->find_gateway(next_hop);
+        gateway != nullptr && gateway->mac_address && output_binding_) {
+      const auto sockets = output_binding_->get_sockets();
+      sent_count = sockets[index_ % sockets.size()]->send_inner_frames(payloads, *gateway->mac_address,
+                                                                       neighbours_->output_mac_address);
+    }
+    get_mutable_counters().sent_count += sent_count;
+    get_mutable_counters().send_failure_count += payloads.size() - sent_count;
+  }
+
   /// Returns null if this port has no AF_XDP socket.
   XdpSender* find_xdp_sender(const Endpoint& destination) {
     if (!xdp_binding_ || index_ >= xdp_binding_->get_sockets().size()) return nullptr;
@@ -98,6 +131,11 @@ class PortGroup::Port final : public UdpPort {
     xdp_senders_.clear();
     xdp_binding_ = queues_->get_xdp_binding();
     tap_binding_ = queues_->get_tap_binding();
+    if (queues_->routed_link) {
+      output_binding_ = queues_->get_output_binding();
+      neighbours_ = queues_->routed_link->get_neighbours();
+      get_reader().set_routed_sources(neighbours_->sources);
+    }
     const PortGroupOptions& options = queues_->options;
     std::vector<ReceiveQueue*> own_queues;
     std::vector<ReceiveQueue*> other_queues;
@@ -107,6 +145,7 @@ class PortGroup::Port final : public UdpPort {
       }
     };
     if (xdp_binding_) assign_queues(xdp_binding_->list_queues());
+    if (output_binding_ && queues_->output_monitor) assign_queues(output_binding_->list_queues());
     if (tap_binding_) assign_queues(tap_binding_->list_queues());
     if (queues_->gre_socket) assign_queues(std::span(&queues_->gre_socket, 1));
     assign_queues(queues_->udp_sockets);
@@ -134,8 +173,10 @@ class PortGroup::Port final : public UdpPort {
   uint64_t generation_ = 0;
   std::shared_ptr<XdpBinding> xdp_binding_;
   std::shared_ptr<InterfaceBinding> tap_binding_;
-  std::map<Endpoint, XdpSender> xdp_senders_;        ///< By destination.
-  std::array<Output, SourcePorts::kCount> outputs_;  ///< By source port. Empty between calls.
+  std::shared_ptr<XdpBinding> output_binding_;
+  std::shared_ptr<const RoutedNeighbours> neighbours_;  ///< Null without a routed link.
+  std::map<Endpoint, XdpSender> xdp_senders_;           ///< By destination.
+  std::array<Output, SourcePorts::kCount> outputs_;     ///< By source port. Empty between calls.
 };
 
 PortGroup::PortGroup(const PortGroupOptions& options) : queues_(std::make_shared<Queues>()) {
@@ -159,6 +200,16 @@ PortGroup::PortGroup(const PortGroupOptions& options) : queues_(std::make_shared
   if (!options.xdp_interface.empty()) {
     queues.xdp_monitor = std::make_unique<InterfaceMonitor>(
         "xdp_interface", options.xdp_interface, std::bind_front(&Queues::bind_xdp, &queues), queues.generation);
+  }
+  if (const auto& link = options.routed_link) {
+    queues.routed_link = std::make_unique<RoutedLink>(*link, queues.generation);
+    const auto bind = std::bind_front(&Queues::bind_routed, &queues);
+    queues.xdp_monitor =
+        std::make_unique<InterfaceMonitor>("input_interface", link->input_interface, bind, queues.generation);
+    if (link->output_interface != link->input_interface) {
+      queues.output_monitor =
+          std::make_unique<InterfaceMonitor>("output_interface", link->output_interface, bind, queues.generation);
+    }
   }
   if (!options.mirror_interface.empty()) {
     queues.tap_monitor = std::make_unique<InterfaceMonitor>(
@@ -186,6 +237,14 @@ PortGroupStatus PortGroup::read_status() const {
     }
   }
   return status;
+}
+
+std::string PortGroup::find_routed_failure(const Endpoint& next_hop) const {
+  const auto neighbours = queues_->routed_link->get_neighbours();
+  const RoutedNeighbours::Gateway* gateway = neighbours->find_gateway(next_hop);
+  if (gateway != nullptr && !gateway->failure.empty()) return gateway->failure;
+  if (!queues_->get_xdp_binding()) return "AF_XDP is not bound to input_interface; see the node's log";
+  return queues_->get_output_binding() ? "" : "AF_XDP is not bound to output_interface; see the node's log";
 }
 
 }  // namespace seawall

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "io/datagram/datagram_udp.h"
+#include "io/datagram/routed_link.h"
 
 namespace seawall {
 
@@ -19,6 +20,9 @@ struct PortGroupOptions {
   bool accepts_gre = false;
   /// If set, also receives every frame that arrives on this interface, from kTapSource.
   std::string mirror_interface;
+  /// If set, AF_XDP also receives the packets that are routed to this machine, and sends everything without its tunnel.
+  /// `udp.local` must be IPv4, and `xdp_interface` empty.
+  std::optional<RoutedLinkOptions> routed_link;
 };
 
 enum class PacketPath : uint8_t { kSockets, kXdpCopy, kXdpZeroCopy };
@@ -45,6 +49,9 @@ class PortGroup {
 
   /// Costs a few system calls. Any thread may call it.
   PortGroupStatus read_status() const;
+  /// With a routed_link, returns why packets cannot arrive or go to `next_hop`, or an empty string. Any thread may call
+  /// it.
+  std::string find_routed_failure(const Endpoint& next_hop) const;
 
  private:
   struct Queues;

@@ -31,6 +31,7 @@ class QueueReader {
   std::span<const Datagram> receive(Duration timeout);
   Duration get_backlog_age() const { return backlog_.value_or(Duration{}); }
   const ReceiveBatch& get_batch() const { return batch_; }
+  void set_routed_sources(std::span<const FrameSource> sources) { batch_.set_routed_sources(sources); }
   void interrupt() const;
   void add_companion(int descriptor) { poll_descriptors_.push_back({descriptor, POLLIN}); }
 

@@ -12,6 +12,14 @@
 
 namespace seawall {
 
+/// The Datagram::source of the routed frames that come from a MAC address.
+struct FrameSource {
+  MacAddress mac_address{};
+  Endpoint source;
+
+  bool operator==(const FrameSource&) const = default;
+};
+
 /// The datagrams that one DatagramPort::receive collects from its queues, and the memory for those read from sockets.
 class ReceiveBatch {
  public:
@@ -38,6 +46,17 @@ class ReceiveBatch {
   /// Appends a datagram that stays in its queue's memory.
   void append_frame(std::span<uint8_t> payload, const Endpoint& source) {
     datagrams_[datagram_count_++] = {payload, &(frame_sources_[frame_count_++] = source)};
+  }
+  /// The last of `sources` applies to every other MAC address. They must exist until the next call.
+  void set_routed_sources(std::span<const FrameSource> sources) { routed_sources_ = sources; }
+  /// Appends an Ethernet frame as a VXLAN datagram, whose header overwrites the bytes before it.
+  void append_routed_frame(std::span<uint8_t> frame) {
+    const FrameSource* source = routed_sources_.data();
+    const uint8_t* mac_address = &frame[sizeof(MacAddress)];
+    while (source != &routed_sources_.back() && std::memcmp(&source->mac_address, mac_address, sizeof(MacAddress)) != 0)
+      ++source;
+    ++frame_count_;
+    datagrams_[datagram_count_++] = {prepend_vxlan_header(frame), &source->source};
   }
 
  private:
@@ -73,6 +92,7 @@ class ReceiveBatch {
   size_t message_count_ = 0;
   size_t message_byte_count_ = 0;
   std::array<Endpoint, kFrameCountMax> frame_sources_;
+  std::span<const FrameSource> routed_sources_;
   size_t frame_count_ = 0;
   /// Always has room for one datagram per message and frame. 128 is the kernel's UDP_MAX_SEGMENTS.
   std::vector<Datagram> datagrams_{kMessageCountMax * 129 + kFrameCountMax};

@@ -11,13 +11,11 @@ namespace {
 /// For one reader's queues together. At 1 Mpps this covers a stall of 32 ms.
 constexpr size_t kRingEntriesPerReader = 32768;
 constexpr size_t kRingSizeMin = 4096;
-/// The Ethernet header, two VLAN tags and the frame check sequence.
-constexpr unsigned kFrameOverheadMax = 26;
 
 void warn_of_poor_spreading(const NetworkInterface& interface, size_t reader_count) {
   if (interface.receive_queue_count < reader_count) {
     spdlog::warn(
-        "{0} has {1} queues for {2} workers, so the other workers send through the kernel; run `ethtool -L {0} "
+        "{0} has {1} queues for {2} workers, so the other workers send more slowly; run `ethtool -L {0} "
         "combined {2}`",
         interface.name, interface.receive_queue_count, reader_count);
   }
@@ -31,22 +29,22 @@ void warn_of_poor_spreading(const NetworkInterface& interface, size_t reader_cou
 
 }  // namespace
 
-XdpBinding::XdpBinding(XdpLink& link, const NetworkInterface& interface, const Endpoint& endpoint, bool accepts_gre,
+XdpBinding::XdpBinding(XdpLink& link, const NetworkInterface& interface, const XdpSteering& steering,
                        size_t reader_count)
-    : program_(link, interface, endpoint, accepts_gre) {
+    : program_(link, interface, steering) {
   const unsigned queue_count = interface.receive_queue_count;
   // In zero-copy mode the card drops a frame that exceeds an AF_XDP frame, before the program can pass it to the
   // kernel.
-  const bool allows_zero_copy = interface.mtu + kFrameOverheadMax <= XdpProgram::kFrameSizeMax;
+  const bool allows_zero_copy = interface.mtu <= kMtuMax;
   if (!allows_zero_copy) {
     spdlog::warn("{} has MTU {}, so AF_XDP copies each packet; zero-copy mode needs at most {}", interface.name,
-                 interface.mtu, XdpProgram::kFrameSizeMax - kFrameOverheadMax);
+                 interface.mtu, kMtuMax);
   }
   const auto ring_size = static_cast<uint32_t>(std::bit_ceil(
       std::clamp(kRingEntriesPerReader * reader_count / queue_count, kRingSizeMin, kRingEntriesPerReader)));
   for (unsigned index = 0; index < queue_count; ++index) {
-    sockets_.push_back(std::make_unique<XdpSocket>(
-        XdpSocketOptions{interface.name, index, ring_size, reader_count, allows_zero_copy}));
+    sockets_.push_back(std::make_unique<XdpSocket>(XdpSocketOptions{
+        interface.name, index, ring_size, reader_count, allows_zero_copy, steering.local_address_map.has_value()}));
   }
   // Only now, because nobody reads the first socket while the others are created.
   for (unsigned index = 0; index < queue_count; ++index) program_.add_socket(index, sockets_[index]->get_descriptor());

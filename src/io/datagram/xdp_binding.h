@@ -6,12 +6,13 @@
 
 namespace seawall {
 
-/// Receives one endpoint's packets by AF_XDP, from every receive queue of an interface.
+/// Receives packets by AF_XDP, from every receive queue of an interface.
 class XdpBinding final : public InterfaceBinding {
  public:
-  /// See XdpProgram for `endpoint` and `accepts_gre`.
-  XdpBinding(XdpLink& link, const NetworkInterface& interface, const Endpoint& endpoint, bool accepts_gre,
-             size_t reader_count);
+  /// The largest MTU at which every frame fits an AF_XDP frame, with two VLAN tags and the frame check sequence.
+  static constexpr unsigned kMtuMax = XdpProgram::kFrameSizeMax - 26;
+
+  XdpBinding(XdpLink& link, const NetworkInterface& interface, const XdpSteering& steering, size_t reader_count);
 
   std::vector<ReceiveQueue*> list_queues() const override;
   void stop_steering() override;

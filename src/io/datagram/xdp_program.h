@@ -27,16 +27,23 @@ class XdpLink {
   unsigned interface_index_ = 0;
 };
 
-/// Steers one UDP endpoint's datagrams from an interface to AF_XDP sockets. Everything else, such as BFD, replication
-/// and ARP, continues to the kernel. So do the endpoint's datagrams that the fast path does not handle: those on a
-/// queue without a socket or on a lower device, fragments, and those with another destination MAC address, a VLAN tag,
-/// IP options or more than kFrameSizeMax bytes.
+/// Which packets go to AF_XDP.
+struct XdpSteering {
+  /// Its datagrams, except those that the kernel's sockets take instead: fragments and those with IP options. IPv4.
+  Endpoint endpoint;
+  bool accepts_gre = false;  ///< Also GRE packets to the address of `endpoint`.
+  /// If set, it replaces both: every IP packet whose destination is not in this RoutedLink::get_local_address_map.
+  std::optional<int> local_address_map;
+};
+
+/// Steers packets from an interface to AF_XDP sockets. Everything else, such as BFD, replication and ARP, continues to
+/// the kernel. So do the frames on a lower device, and those with another destination MAC address, a VLAN tag or more
+/// than kFrameSizeMax bytes. On a queue without a socket, a tunnel packet continues and a routed one is dropped.
 class XdpProgram {
  public:
   static constexpr int32_t kFrameSizeMax = 1792;
 
-  /// `endpoint` must be IPv4. With `accepts_gre`, GRE packets to its address are steered too.
-  XdpProgram(XdpLink& link, const NetworkInterface& interface, const Endpoint& endpoint, bool accepts_gre);
+  XdpProgram(XdpLink& link, const NetworkInterface& interface, const XdpSteering& steering);
 
   void add_socket(unsigned queue_index, int socket_descriptor) const;
   void remove_socket(unsigned queue_index) const;

@@ -44,7 +44,8 @@ void append_datagram(std::span<uint8_t> frame, ReceiveBatch& batch) {
 }  // namespace
 
 XdpSocket::XdpSocket(const XdpSocketOptions& options)
-    : receive_frame_count_(options.receive_ring_size + options.reader_count * ReceiveBatch::kFrameCountMax +
+    : is_routed_(options.is_routed),
+      receive_frame_count_(options.receive_ring_size + options.reader_count * ReceiveBatch::kFrameCountMax +
                            kDriverFrameCount),
       borrowed_offsets_(options.reader_count) {
   const xsk_umem_config memory_config{std::bit_ceil(receive_frame_count_ + kDriverFrameCount), kTransmitFrameCount,
@@ -120,7 +121,9 @@ Backlog XdpSocket::dequeue_packets(ReceiveBatch& batch, Instant now) {
   const Backlog backlog = update_arrival_marks(now);
   lock.unlock();
   for (const xdp_desc& descriptor : std::span(descriptors).first(count)) {
-    append_datagram({&frames_[descriptor.addr], descriptor.len}, batch);
+    // The kernel leaves XDP_PACKET_HEADROOM bytes before each frame.
+    const std::span frame(&frames_[descriptor.addr], descriptor.len);
+    is_routed_ ? batch.append_routed_frame(frame) : append_datagram(frame, batch);
   }
   return batch.get_frame_room() == 0 ? backlog : std::nullopt;
 }
@@ -179,6 +182,31 @@ XdpSocket::FlushResult XdpSocket::flush_frames() {
   }
   reclaim_sent_frames();
   return result;
+}
+
+size_t XdpSocket::send_inner_frames(std::span<const ByteView> datagrams, const MacAddress& destination,
+                                    const MacAddress& source) {
+  const std::scoped_lock lock(transmit_mutex_);
+  size_t sent_count = 0;
+  const auto flush = [&] {
+    const uint32_t queued_count = queued_count_;
+    const FlushResult result = flush_frames();
+    sent_count += queued_count - std::min(result.dropped_count + result.unsent_count, queued_count);
+  };
+  for (const ByteView datagram : datagrams) {
+    const ByteView content = datagram.subspan(kVxlanHeaderSize);
+    if (content.size() > kFrameSize) continue;
+    uint8_t* frame = try_queue_frame(content.size());
+    if (frame == nullptr) {
+      flush();
+      frame = try_queue_frame(content.size());
+      if (frame == nullptr) return sent_count;
+    }
+    std::ranges::copy(content, frame);
+    std::ranges::copy(source, std::ranges::copy(destination, frame).out);
+  }
+  flush();
+  return sent_count;
 }
 
 }  // namespace seawall

@@ -20,12 +20,14 @@ struct XdpSocketOptions {
   uint32_t receive_ring_size = 0;  ///< A power of two.
   size_t reader_count = 1;         ///< The bound of ReceiveBatch::get_reader_index.
   bool allows_zero_copy = true;
+  bool is_routed = false;  ///< The frames hold plain IP packets, and not tunnel packets.
 };
 
 /// One AF_XDP socket with its frame memory and rings. The kernel uses zero-copy mode if that is allowed and the driver
 /// has it.
 ///
-/// Any thread may receive; a reader's frames stay valid until it reads this socket again. Only one thread may send.
+/// Any thread may receive; a reader's frames stay valid until it reads this socket again. Only one thread may send
+/// at a time.
 class XdpSocket final : public ReceiveQueue {
  public:
   static constexpr uint32_t kFrameSize = 2048;
@@ -47,6 +49,10 @@ class XdpSocket final : public ReceiveQueue {
     bool is_interface_up = true;
   };
   FlushResult flush_frames();
+  /// Sends the Ethernet frames that `datagrams` hold in VXLAN, with other MAC addresses. Unlike the two methods above,
+  /// it may run on several threads. Returns how many frames the driver took.
+  size_t send_inner_frames(std::span<const ByteView> datagrams, const MacAddress& destination,
+                           const MacAddress& source);
 
  private:
   static constexpr uint32_t kTransmitFrameCount = 2048;
@@ -67,6 +73,7 @@ class XdpSocket final : public ReceiveQueue {
   void refill_frames(std::vector<uint64_t>& offsets);
   void reclaim_sent_frames();
 
+  bool is_routed_;
   uint32_t receive_frame_count_;
   HugeArray<uint8_t> frames_{size_t{receive_frame_count_ + kTransmitFrameCount} * kFrameSize};
 
@@ -77,7 +84,9 @@ class XdpSocket final : public ReceiveQueue {
   std::vector<std::vector<uint64_t>> borrowed_offsets_;  ///< By reader.
   boost::circular_buffer<ArrivalMark> arrival_marks_{1024};
 
-  alignas(64) xsk_ring_prod transmit_ring_{};
+  /// Contended only if the interface has fewer queues than the node has workers.
+  alignas(64) std::mutex transmit_mutex_;
+  xsk_ring_prod transmit_ring_{};
   xsk_ring_cons completion_ring_{};
   std::vector<uint64_t> free_transmit_offsets_;
   uint32_t queued_count_ = 0;

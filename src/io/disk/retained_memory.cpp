@@ -26,13 +26,15 @@ constexpr std::chrono::hours kCheckpointAgeMax{1};
 /// The header, and the rounding of each array to a huge page.
 constexpr size_t kOverheadSize = 16 * kHugePageSize;
 
-/// Makes the aligned 2 MiB at `page` one huge page, which a tmpfs does not use by default. Sets errno on failure.
-bool populate_huge_page(uint8_t* page) {
+/// Puts the aligned `range` in huge pages, which a tmpfs does not use by default. Sets errno on failure.
+bool populate_huge_pages(std::span<uint8_t> range) {
   constexpr int kCollapseAdvice = 25;  // MADV_COLLAPSE, since Linux 6.1; glibc 2.36 lacks the name.
   constexpr int kAttemptCountMax = 4;
   // The kernel collapses only a range that has at least one page.
-  if (madvise(page, 1, MADV_POPULATE_WRITE) != 0) return false;
-  for (int attempt = 1; madvise(page, kHugePageSize, kCollapseAdvice) != 0; ++attempt) {
+  for (size_t offset = 0; offset < range.size(); offset += kHugePageSize) {
+    if (madvise(&range[offset], 1, MADV_POPULATE_WRITE) != 0) return false;
+  }
+  for (int attempt = 1; madvise(range.data(), range.size(), kCollapseAdvice) != 0; ++attempt) {
     if (errno != EAGAIN || attempt == kAttemptCountMax) return false;
   }
   return true;
@@ -88,7 +90,7 @@ RetainedMemory::RetainedMemory(const std::filesystem::path& path, uint64_t layou
   is_committed_.resize(size / kHugePageSize);
   header_ = static_cast<Header*>(allocate(sizeof(Header)));
   // In small pages, a look-up takes twice as long. That is too high a price for a faster restart.
-  if (!populate_huge_page(mapping_.data()) && errno == EINVAL) {
+  if (!populate_huge_pages(mapping_.first(kHugePageSize)) && errno == EINVAL) {
     throw_system_error("this kernel cannot put {} in huge pages", path.string());
   }
   commit(header_, sizeof(Header));
@@ -105,10 +107,14 @@ void* RetainedMemory::allocate(size_t size) {
 
 void RetainedMemory::commit(void* memory, size_t size) {
   const auto first_offset = static_cast<size_t>(static_cast<uint8_t*>(memory) - mapping_.data());
+  const std::span range = mapping_.subspan(first_offset, round_to_huge_pages(size));
+  const std::span flags = std::span(is_committed_).subspan(first_offset / kHugePageSize, range.size() / kHugePageSize);
+  // Each collapse interrupts the other processors and waits for them, so one call for all pages is far faster.
+  if (std::ranges::count(flags, 0) == std::ssize(flags) && populate_huge_pages(range)) std::ranges::fill(flags, 1);
   for (size_t offset = first_offset; offset < first_offset + size; offset += kHugePageSize) {
     if (std::exchange(is_committed_[offset / kHugePageSize], 1) != 0) continue;
-    uint8_t* page = &mapping_[offset];
-    if (!populate_huge_page(page) && madvise(page, kHugePageSize, MADV_POPULATE_WRITE) != 0) {
+    const std::span page = mapping_.subspan(offset, kHugePageSize);
+    if (!populate_huge_pages(page) && madvise(page.data(), page.size(), MADV_POPULATE_WRITE) != 0) {
       replace_with_private_page(offset);
     }
   }

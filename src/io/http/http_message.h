@@ -10,15 +10,18 @@
 #include <vector>
 
 #include "base/error.h"
+#include "config/scope.h"
 
 namespace seawall {
 
 inline constexpr unsigned kHttpBadRequest = 400;
 inline constexpr unsigned kHttpUnauthorized = 401;
+inline constexpr unsigned kHttpForbidden = 403;
 inline constexpr unsigned kHttpNotFound = 404;
 inline constexpr unsigned kHttpMethodNotAllowed = 405;
 inline constexpr unsigned kHttpConflict = 409;
 inline constexpr unsigned kHttpContentTooLarge = 413;
+inline constexpr unsigned kHttpTooManyRequests = 429;
 inline constexpr unsigned kHttpInternalError = 500;
 inline constexpr unsigned kHttpUnavailable = 503;
 
@@ -40,13 +43,45 @@ using HttpQuery = std::map<std::string, std::string, std::less<>>;
 
 class MemoryReservation;
 
+/// The sender of a request. The default has no permission.
+struct Principal {
+  std::string name;    ///< Of its token. Empty for the token in the secrets directory.
+  std::string tenant;  ///< Unless it is empty, the principal may see and change only this tenant's servers.
+  ScopeSet scopes = 0;
+  std::optional<int64_t> expiry_time;  ///< In seconds since 1970.
+
+  bool has_scope(Scope scope) const { return (scopes & (get_scope_bit(scope) | get_scope_bit(Scope::kAdmin))) != 0; }
+  /// Returns whether the principal may see the data of a server that has `server_tenant`.
+  bool may_see(std::string_view server_tenant) const { return tenant.empty() || tenant == server_tenant; }
+};
+
+/// Who may use a route. A plain Scope refuses the tokens of tenants.
+struct RouteAccess {
+  RouteAccess(Scope required_scope) : scope(required_scope) {}
+
+  Scope scope;
+  bool is_open_to_tenants = false;
+};
+
+/// For a route whose handler limits its reply and its effect to Principal::tenant.
+inline RouteAccess open_to_tenants(Scope scope) {
+  RouteAccess access(scope);
+  access.is_open_to_tenants = true;
+  return access;
+}
+
 struct HttpRequest {
   std::string method;
   std::string path;
   HttpQuery query;
   std::string body;
   MemoryReservation* memory = nullptr;  ///< Set by the server, which releases it when the handler returns.
+  Principal principal;
+  std::vector<std::string> path_segments;  ///< Decoded one by one, so that each may contain a slash.
+  HttpQuery path_parameters;
 
+  /// Returns the segment at `{name}` in the path of the route.
+  const std::string& get_path_parameter(const std::string& name) const { return path_parameters.at(name); }
   std::optional<std::string> find_parameter(std::string_view name) const;
   /// Throws Error if the parameter is missing.
   std::string get_parameter(std::string_view name) const;

@@ -10,7 +10,7 @@
 #include <boost/beast/http.hpp>
 #include <mutex>
 #include <nlohmann/json.hpp>
-#include <ranges>
+#include <set>
 #include <thread>
 
 #include "io/asio_endpoint.h"
@@ -32,6 +32,10 @@ constexpr std::chrono::seconds kLingerTimeout{1};
 constexpr size_t kWorkingMemoryBytes = size_t{384} << 20;
 constexpr std::chrono::seconds kWorkingMemoryTimeout{20};
 constexpr unsigned kHttpVersion = 11;
+constexpr std::chrono::seconds kTenantTransferTimeout{10};
+constexpr const char* kContentSecurityPolicy =
+    "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src 'self'; base-uri 'none'; "
+    "form-action 'none'; frame-ancestors 'none'";
 
 /// Writes one reply to a connection, which is closed afterwards.
 class StreamResponse final : public HttpResponse {
@@ -112,6 +116,7 @@ class StreamResponse final : public HttpResponse {
     message.set(http::field::content_type, content_type);
     message.set(http::field::cache_control, "no-store");
     message.set("X-Content-Type-Options", "nosniff");
+    message.set("Content-Security-Policy", kContentSecurityPolicy);
     if (message.result() == http::status::unauthorized) message.set(http::field::www_authenticate, "Bearer");
     if (!allowed_methods_.empty()) message.set(http::field::allow, allowed_methods_);
     message.keep_alive(false);
@@ -175,6 +180,7 @@ class HttpServer::Implementation {
   explicit Implementation(const Options& options)
       : body_bytes_max_(options.body_bytes_max),
         cluster_id_(options.cluster_id),
+        find_principal_(options.find_principal),
         acceptor_(open_acceptor(context_, options.address)),
         connections_(context_, kIdleConnectionCountMax,
                      [this](HttpConnection& connection) { serve_connection(connection); }) {
@@ -187,9 +193,7 @@ class HttpServer::Implementation {
     access_ = std::move(loaded);
   }
 
-  void add_route(std::string method, std::string path, HttpHandler handler) {
-    routes_[std::move(path)][std::move(method)] = std::move(handler);
-  }
+  HttpRouter& get_router() { return router_; }
 
   void start() {
     accept_connection();
@@ -269,11 +273,26 @@ class HttpServer::Implementation {
     if (body_bytes_max_ == 0 && !parser.is_done()) check_read_result(http::error::body_limit);
     auto& message = parser.get();
     response.set_request(message.version(), message.method());
-    check_token(message[http::field::authorization]);
-    check_cluster_id(message[kClusterIdField]);
     HttpRequest request{.method = message.method() == http::verb::head ? "GET" : message.method_string()};
     parse_http_target(message.target(), request);
-    const HttpHandler& handler = find_handler(request, response);
+    const HttpRouter::Match match = router_.match_request(request);
+    if (match.route != nullptr && match.route->access.scope == Scope::kPublic && parser.is_done()) {
+      // The connection stays idle, so that clients without a token cannot use up kRequestCountMax.
+      return run_handler(*match.route, request, response);
+    }
+    request.principal = authenticate_client(message[http::field::authorization]);
+    check_cluster_id(message[kClusterIdField]);
+    if (match.route == nullptr) {
+      if (match.allowed_methods.empty())
+        throw HttpError(kHttpNotFound, fmt::format("this node has no endpoint {}", request.path));
+      response.set_allowed_methods(match.allowed_methods);
+      throw HttpError(kHttpMethodNotAllowed, fmt::format("{} does not accept {}; use {}", request.path, request.method,
+                                                         match.allowed_methods));
+    }
+    require_access(*match.route, request.principal);
+    const std::string& tenant = request.principal.tenant;
+    begin_tenant_request(tenant);
+    const absl::Cleanup release_tenant_capacity = [&] { end_tenant_request(tenant); };
 
     size_t body_size = 0;
     const absl::Cleanup release_capacity = [&] {
@@ -284,7 +303,7 @@ class HttpServer::Implementation {
       throw HttpError(kHttpUnavailable,
                       fmt::format("{} requests are running; repeat this one later", kRequestCountMax));
     }
-    stream.get_socket().set_timeout(kTransferTimeout);
+    stream.get_socket().set_timeout(tenant.empty() ? kTransferTimeout : kTenantTransferTimeout);
     if (boost::beast::iequals(message[http::field::expect], "100-continue")) {
       http::write(stream, http::response<http::empty_body>(http::status::continue_, kHttpVersion));
     }
@@ -294,15 +313,23 @@ class HttpServer::Implementation {
       check_read_result(error);
       const size_t added_size = message.body().size() - std::exchange(body_size, message.body().size());
       held_body_bytes_ += added_size;
+      if (!tenant.empty() && body_size > kTenantBodyBytesMax) {
+        throw HttpError(kHttpContentTooLarge,
+                        fmt::format("the request body exceeds a tenant's limit of {} bytes", kTenantBodyBytesMax));
+      }
       if (held_body_bytes_ > 2 * body_bytes_max_ && body_size > kReadBufferSize) {
         throw HttpError(kHttpUnavailable, fmt::format("the running requests hold over {} bytes; repeat this one later",
                                                       2 * body_bytes_max_));
       }
     }
     request.body = std::move(message.body());
+    run_handler(*match.route, request, response);
+  }
+
+  void run_handler(const HttpRoute& route, HttpRequest& request, StreamResponse& response) {
     MemoryReservation memory(memory_budget_);
     request.memory = &memory;
-    handler(request, response);
+    route.handler(request, response);
     response.finish();
   }
 
@@ -314,17 +341,37 @@ class HttpServer::Implementation {
     if (error) throw Error("cannot read the HTTP request: {}", error.message());
   }
 
-  void check_token(std::string_view authorization) const {
+  Principal authenticate_client(std::string_view authorization) const {
     static constexpr std::string_view kScheme = "Bearer ";
-    const auto is_presented = [authorization](const std::string& token) {
-      return authorization.size() == kScheme.size() + token.size() &&
-             boost::beast::iequals(authorization.substr(0, kScheme.size()), kScheme) &&
-             CRYPTO_memcmp(&authorization[kScheme.size()], token.data(), token.size()) == 0;
+    const bool has_scheme = boost::beast::iequals(authorization.substr(0, kScheme.size()), kScheme);
+    const std::string_view presented = has_scheme ? authorization.substr(kScheme.size()) : "";
+    const auto is_presented = [presented](const std::string& token) {
+      return presented.size() == token.size() && CRYPTO_memcmp(presented.data(), token.data(), token.size()) == 0;
     };
     const std::shared_ptr<LoadedAccess> access = get_access();
-    if (access->bearer_tokens.empty() || std::ranges::any_of(access->bearer_tokens, is_presented)) return;
-    throw HttpError(kHttpUnauthorized,
-                    "the bearer token is missing or wrong; use the one in this cluster's secrets directory");
+    if (access->bearer_tokens.empty() || (has_scheme && std::ranges::any_of(access->bearer_tokens, is_presented)))
+      return {.scopes = get_scope_bit(Scope::kAdmin)};
+    if (auto principal = find_principal_ ? find_principal_(presented) : std::nullopt) return std::move(*principal);
+    throw HttpError(
+        kHttpUnauthorized,
+        "the bearer token is missing or wrong; use the one in this cluster's secrets directory, or one from "
+        "`seawall tokens create` that is not revoked");
+  }
+
+  void begin_tenant_request(const std::string& tenant) {
+    if (tenant.empty()) return;
+    const std::scoped_lock lock(tenant_mutex_);
+    if (running_tenants_.count(tenant) >= kTenantRequestCountMax ||
+        running_tenants_.size() >= kAllTenantsRequestCountMax) {
+      throw HttpError(kHttpTooManyRequests, "too many requests of tenants are running; repeat this one later");
+    }
+    running_tenants_.insert(tenant);
+  }
+
+  void end_tenant_request(const std::string& tenant) {
+    if (tenant.empty()) return;
+    const std::scoped_lock lock(tenant_mutex_);
+    running_tenants_.erase(running_tenants_.find(tenant));
   }
 
   void check_cluster_id(std::string_view requested_id) const {
@@ -335,22 +382,9 @@ class HttpServer::Implementation {
                                                own_id, requested_id));
   }
 
-  const HttpHandler& find_handler(const HttpRequest& request, StreamResponse& response) const {
-    const auto methods = routes_.find(request.path);
-    if (methods == routes_.end())
-      throw HttpError(kHttpNotFound, fmt::format("this node has no endpoint {}", request.path));
-    const auto handler = methods->second.find(request.method);
-    if (handler == methods->second.end()) {
-      const std::string allowed = fmt::to_string(fmt::join(methods->second | std::views::keys, ", "));
-      response.set_allowed_methods(allowed);
-      throw HttpError(kHttpMethodNotAllowed,
-                      fmt::format("{} does not accept {}; use {}", request.path, request.method, allowed));
-    }
-    return handler->second;
-  }
-
   const size_t body_bytes_max_;
   const uint64_t cluster_id_;
+  const std::function<std::optional<Principal>(std::string_view)> find_principal_;
   asio::io_context context_;
   asio::ip::tcp::acceptor acceptor_;
   mutable std::mutex access_mutex_;
@@ -358,7 +392,9 @@ class HttpServer::Implementation {
   std::atomic<size_t> request_count_ = 0;
   std::atomic<size_t> held_body_bytes_ = 0;
   MemoryBudget memory_budget_{kWorkingMemoryBytes, kWorkingMemoryTimeout};
-  std::map<std::string, std::map<std::string, HttpHandler>> routes_;
+  std::mutex tenant_mutex_;
+  std::multiset<std::string> running_tenants_;  ///< One element per request.
+  HttpRouter router_;
   HttpConnectionSet connections_;  ///< Belongs to the accept thread while that runs.
   std::jthread accept_thread_;
 };
@@ -366,9 +402,10 @@ class HttpServer::Implementation {
 HttpServer::HttpServer(const Options& options) : implementation_(std::make_unique<Implementation>(options)) {}
 HttpServer::~HttpServer() { stop(); }
 
-void HttpServer::add_route(std::string method, std::string path, HttpHandler handler) {
-  implementation_->add_route(std::move(method), std::move(path), std::move(handler));
+void HttpServer::add_route(std::string method, std::string path, RouteAccess access, HttpHandler handler) {
+  implementation_->get_router().add_route({std::move(method), std::move(path), access, std::move(handler)});
 }
+const HttpRouter& HttpServer::get_router() const { return implementation_->get_router(); }
 void HttpServer::start() { implementation_->start(); }
 void HttpServer::validate_access(const Access& access) { std::ignore = LoadedAccess(access); }
 void HttpServer::replace_access(const Access& access) { implementation_->replace_access(access); }

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/address.h"
-#include "io/http/http_message.h"
+#include "io/http/http_router.h"
 
 namespace seawall {
 
@@ -19,6 +19,11 @@ class HttpServer {
   /// Connections without such a request. A further one closes the oldest of the address that has the most.
   static constexpr size_t kIdleConnectionCountMax = 256;
 
+  /// Of those requests, the ones of one tenant and of all tenants. A further one gets status 429.
+  static constexpr size_t kTenantRequestCountMax = 8;
+  static constexpr size_t kAllTenantsRequestCountMax = 64;
+  static constexpr size_t kTenantBodyBytesMax = size_t{256} << 10;
+
   /// In PEM.
   struct Certificate {
     std::string chain;
@@ -26,7 +31,7 @@ class HttpServer {
   };
 
   struct Access {
-    /// If not empty, every request must carry one of them as `Authorization: Bearer TOKEN`.
+    /// Each has every scope as `Authorization: Bearer TOKEN`. If there is none, no request needs a token.
     std::vector<std::string> bearer_tokens;
     /// If set, the server speaks HTTPS.
     std::optional<Certificate> certificate;
@@ -41,14 +46,17 @@ class HttpServer {
     size_t body_bytes_max = size_t{256} << 20;
     /// Unless it is 0, a request that names another one in kClusterIdField gets status 409.
     uint64_t cluster_id = 0;
+    /// Returns the principal of a token outside Access::bearer_tokens, if it is valid. May throw HttpError.
+    std::function<std::optional<Principal>(std::string_view token)> find_principal;
   };
 
   /// Binds the address. Throws Error if that fails.
   explicit HttpServer(const Options& options);
   ~HttpServer();
 
-  /// `path` is matched exactly, and a GET route also answers HEAD. All routes are added before start().
-  void add_route(std::string method, std::string path, HttpHandler handler);
+  /// A segment `{NAME}` of `path` matches any. A GET route also answers HEAD. All routes are added before start().
+  void add_route(std::string method, std::string path, RouteAccess access, HttpHandler handler);
+  const HttpRouter& get_router() const;
   void start();
   /// Throws Error if the certificate of `access` is unusable.
   static void validate_access(const Access& access);

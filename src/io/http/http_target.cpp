@@ -16,11 +16,16 @@ std::string format_http_target(std::string_view path, const HttpQuery& query) {
   return target;
 }
 
+std::string encode_path_segment(std::string_view text) {
+  return boost::urls::encode(text, boost::urls::unreserved_chars);
+}
+
 void parse_http_target(std::string_view target, HttpRequest& request) {
   const auto url =
       target.starts_with('/') ? boost::urls::parse_origin_form(target) : boost::urls::parse_absolute_uri(target);
   if (!url) throw Error("the request target is not a valid URL; percent-encode its parameters");
   request.path = url->path();
+  request.path_segments.assign(url->segments().begin(), url->segments().end());
   const auto decode = [](boost::urls::pct_string_view text) {
     return text.decode(boost::urls::encoding_opts(/*space_as_plus=*/true));
   };

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/time.h"
+#include "io/thread/poll_timer.h"
 
 namespace seawall {
 
@@ -31,11 +32,10 @@ class Wakeup {
   void wait(Duration timeout, int other_descriptor = -1) {
     if (timeout > Duration::zero() &&
         state_.exchange(State::kSleeping, std::memory_order_acq_rel) != State::kNotified) {
-      const auto seconds = std::chrono::floor<std::chrono::seconds>(timeout);
-      const timespec interval{seconds.count(), (timeout - seconds).count()};
-      std::array<pollfd, 2> descriptors{{{event_.get(), POLLIN}, {other_descriptor, POLLIN}}};
+      std::array<pollfd, 3> descriptors{
+          {{event_.get(), POLLIN}, {other_descriptor, POLLIN}, timer_.start_timeout(timeout)}};
       eventfd_t count = 0;
-      ppoll(descriptors.data(), descriptors.size(), &interval, nullptr);
+      poll(descriptors.data(), descriptors.size(), -1);
       if (descriptors[0].revents != 0) eventfd_read(event_.get(), &count);
     }
     state_.exchange(State::kRunning, std::memory_order_acq_rel);
@@ -45,6 +45,7 @@ class Wakeup {
   enum class State : uint8_t { kRunning, kSleeping, kNotified };
 
   FileDescriptor event_;
+  PollTimer timer_;
   std::atomic<State> state_ = State::kRunning;
 };
 

@@ -21,8 +21,8 @@ class AdminApi {
  public:
   virtual ~AdminApi() = default;
 
-  /// Adds a route, such as ("GET", "/v1/rules"), to the authenticated admin port.
-  virtual void add_route(std::string method, std::string path, HttpHandler handler) = 0;
+  /// Adds a route, such as ("GET", "/v1/servers/{name}", Scope::kServersRead), to the admin port.
+  virtual void add_route(std::string method, std::string path, RouteAccess access, HttpHandler handler) = 0;
   /// Adds a GET route to the read-only monitor port, which has no authentication.
   virtual void add_monitor_route(std::string path, HttpHandler handler) = 0;
 

@@ -48,25 +48,29 @@ void validate_node_change(AdminApi& api, const NodeConfig& node) {
 }
 
 void add_cluster_endpoints(AdminApi& api) {
-  api.add_route("GET", "/v1/cluster/nodes",
+  api.add_route("GET", "/v1/cluster/nodes", Scope::kStatusRead,
                 [&api](const HttpRequest& /*request*/, HttpResponse& response) { list_nodes(api, response); });
-  api.add_route("POST", "/v1/cluster/nodes", [&api](const HttpRequest& request, HttpResponse& /*response*/) {
-    request.refuse_unknown_parameters({});
-    put_node(api, decode_node(request.parse_json()));
-  });
-  api.add_route("DELETE", "/v1/cluster/nodes", [&api](const HttpRequest& request, HttpResponse& /*response*/) {
-    request.refuse_unknown_parameters({"name"});
-    const NodeId node = get_current_cluster(api).get_node(request.get_parameter("name")).id;
-    api.run_request([node](Replica& replica, RequestId id, Instant now) { replica.remove_node(id, node, now); });
-  });
-  api.add_route("POST", "/v1/cluster/bootstrap", [&api](const HttpRequest& request, HttpResponse& /*response*/) {
-    request.refuse_unknown_parameters({});
-    api.run_on_replica([](Replica& replica, Instant now) { replica.permit_bootstrap(now); });
-  });
-  api.add_route("POST", "/v1/cluster/recover", [&api](const HttpRequest& request, HttpResponse& /*response*/) {
-    request.refuse_unknown_parameters({});
-    api.run_request([](Replica& replica, RequestId id, Instant now) { replica.force_recovery(id, now); });
-  });
+  api.add_route("POST", "/v1/cluster/nodes", Scope::kAdmin,
+                [&api](const HttpRequest& request, HttpResponse& /*response*/) {
+                  request.refuse_unknown_parameters({});
+                  put_node(api, decode_node(request.parse_json()));
+                });
+  api.add_route(
+      "DELETE", "/v1/cluster/nodes", Scope::kAdmin, [&api](const HttpRequest& request, HttpResponse& /*response*/) {
+        request.refuse_unknown_parameters({"name"});
+        const NodeId node = get_current_cluster(api).get_node(request.get_parameter("name")).id;
+        api.run_request([node](Replica& replica, RequestId id, Instant now) { replica.remove_node(id, node, now); });
+      });
+  api.add_route("POST", "/v1/cluster/bootstrap", Scope::kAdmin,
+                [&api](const HttpRequest& request, HttpResponse& /*response*/) {
+                  request.refuse_unknown_parameters({});
+                  api.run_on_replica([](Replica& replica, Instant now) { replica.permit_bootstrap(now); });
+                });
+  api.add_route("POST", "/v1/cluster/recover", Scope::kAdmin,
+                [&api](const HttpRequest& request, HttpResponse& /*response*/) {
+                  request.refuse_unknown_parameters({});
+                  api.run_request([](Replica& replica, RequestId id, Instant now) { replica.force_recovery(id, now); });
+                });
 }
 
 }  // namespace seawall

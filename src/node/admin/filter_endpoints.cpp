@@ -8,6 +8,7 @@
 
 #include "io/clock.h"
 #include "packet/parser.h"
+#include "rules/lookup/server_selection.h"
 
 namespace seawall {
 namespace {
@@ -17,15 +18,24 @@ uint32_t get_bounded_parameter(const HttpRequest& request, const char* name, uin
   return text ? static_cast<uint32_t>(parse_unsigned(*text, 1, maximum, name)) : default_value;
 }
 
-filter::SamplerOptions parse_sampler_options(const HttpRequest& request) {
+filter::SamplerOptions parse_sampler_options(const HttpRequest& request, const rules::RuleSet* rules) {
   filter::SamplerOptions options;
   request.refuse_unknown_parameters(
-      {"rate", "snap_length", "by_flow", "drops_only", "prefix", "duration_ms", "bytes_max"});
+      {"rate", "snap_length", "by_flow", "drops_only", "prefix", "server", "duration_ms", "bytes_max", "for_customer"});
   options.samples_per_second = get_bounded_parameter(request, "rate", options.samples_per_second, kSamplesPerSecondMax);
   options.snap_length = get_bounded_parameter(request, "snap_length", options.snap_length, kSnapLengthMax);
   options.is_by_flow = request.get_integer("by_flow", 0) != 0;
   options.is_drops_only = request.get_integer("drops_only", 0) != 0;
   if (const auto prefix = request.find_parameter("prefix")) options.prefix = parse_prefix(*prefix);
+  const std::optional<std::string> server = request.find_parameter("server");
+  if (!server) return options;
+  if (options.prefix) throw Error("the parameters prefix and server exclude each other; give one");
+  if (rules != nullptr && rules::is_server_name(*server)) {
+    options.services = rules::select_named_servers(rules->get_spec(), *server);
+  } else {
+    const Endpoint endpoint = parse_endpoint(*server);
+    options.services = {{{endpoint.address, std::nullopt, endpoint.port, endpoint.port}}};
+  }
   return options;
 }
 
@@ -35,9 +45,14 @@ void stream_samples(AdminApi& api, filter::SamplerRegistry& samplers, const Http
       get_bounded_parameter(request, "duration_ms", 1000, std::chrono::milliseconds(kSamplingDurationMax).count()));
   const uint64_t size_max = request.get_integer("bytes_max", UINT64_MAX);
   const Instant start = read_clock();
-  const filter::SamplerOptions options = parse_sampler_options(request);
+  const filter::SamplerOptions options = parse_sampler_options(request, api.get_context().get_rules().get());
   const auto sampler = std::make_shared<filter::Sampler>(options, start);
-  if (!samplers.attach_sampler(sampler)) {
+  // Tenants can start traces, so those get at most half of the samplers.
+  static std::atomic<size_t> customer_sampler_count = 0;
+  const size_t added_count = request.get_integer("for_customer", 0) != 0 ? 1 : 0;
+  const absl::Cleanup release_count = [added_count] { customer_sampler_count -= added_count; };
+  const bool is_over_share = (customer_sampler_count += added_count) > filter::SamplerRegistry::kSamplerCountMax / 2;
+  if ((added_count > 0 && is_over_share) || !samplers.attach_sampler(sampler)) {
     throw HttpError(kHttpUnavailable,
                     fmt::format("{} samplers are running; wait for a top, capture or coverage command to end",
                                 filter::SamplerRegistry::kSamplerCountMax));
@@ -94,7 +109,7 @@ nlohmann::json explain_frame(ByteView frame, filter::Filter& filter, const filte
   filter::BatchContext frame_context = context;
   frame_context.holds_fragments = false;
   const filter::Verdict verdict = filter.classify_batch(std::array{ByteView(datagram)}, frame_context)[0];
-  const filter::NamedVerdict named = filter::name_verdict(verdict, context.rules);
+  const filter::NamedVerdict named = filter::name_verdict(verdict, context.rules, frame);
   nlohmann::json explanation{{"verdict", to_string(named.disposition)},
                              {"reason", named.reason},
                              {"description", get_text(verdict.reason).description},
@@ -111,12 +126,13 @@ nlohmann::json explain_frame(ByteView frame, filter::Filter& filter, const filte
 }
 
 void add_filter_endpoints(AdminApi& api, filter::SamplerRegistry& samplers) {
-  api.add_route("GET", "/v1/filter/samples", [&](const HttpRequest& request, HttpResponse& response) {
-    stream_samples(api, samplers, request, response);
-  });
-  api.add_route("POST", "/v1/filter/explain", [&](const HttpRequest& request, HttpResponse& response) {
-    response.send_json(explain_frames(api.get_context(), request.parse_json().at("frames")));
-  });
+  api.add_route(
+      "GET", "/v1/filter/samples", Scope::kPacketsRead,
+      [&](const HttpRequest& request, HttpResponse& response) { stream_samples(api, samplers, request, response); });
+  api.add_route("POST", "/v1/filter/explain", Scope::kPacketsRead,
+                [&](const HttpRequest& request, HttpResponse& response) {
+                  response.send_json(explain_frames(api.get_context(), request.parse_json().at("frames")));
+                });
 }
 
 }  // namespace seawall

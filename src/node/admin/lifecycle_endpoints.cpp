@@ -26,27 +26,28 @@ void drain_node(Node& node, const HttpRequest& request) {
 }  // namespace
 
 void add_lifecycle_endpoints(Node& node) {
-  node.add_route("POST", "/v1/drain", [&node](const HttpRequest& request, HttpResponse& response) {
+  node.add_route("POST", "/v1/drain", Scope::kAdmin, [&node](const HttpRequest& request, HttpResponse& response) {
     drain_node(node, request);
     response.send_json(node.get_status());
   });
-  node.add_route("POST", "/v1/resume", [&node](const HttpRequest& /*request*/, HttpResponse& response) {
+  node.add_route("POST", "/v1/resume", Scope::kAdmin, [&node](const HttpRequest& /*request*/, HttpResponse& response) {
     if (node.get_stop_request().cancel_stop()) spdlog::info("the operator has cancelled the stop");
     node.get_drain_controller().resume_node();
     response.send_json(node.get_status());
   });
-  node.add_route("POST", "/v1/stop", [&node](const HttpRequest& request, HttpResponse& response) {
+  node.add_route("POST", "/v1/stop", Scope::kAdmin, [&node](const HttpRequest& request, HttpResponse& response) {
     drain_node(node, request);
     response.send_json(node.get_status());
     kill(getpid(), SIGTERM);
   });
-  node.add_route("POST", "/v1/cluster/peers", [&node](const HttpRequest& request, HttpResponse& /*response*/) {
-    request.refuse_unknown_parameters({});
-    const NodeConfig peer = decode_node(request.parse_json());
-    validate_node_change(node, peer);
-    node.run_on_replica([&](replication::Replica&, Instant) { node.get_replica_host().force_peer_address(peer); });
-  });
-  node.add_route("POST", "/v1/bypass", [&node](const HttpRequest& request, HttpResponse& response) {
+  node.add_route(
+      "POST", "/v1/cluster/peers", Scope::kAdmin, [&node](const HttpRequest& request, HttpResponse& /*response*/) {
+        request.refuse_unknown_parameters({});
+        const NodeConfig peer = decode_node(request.parse_json());
+        validate_node_change(node, peer);
+        node.run_on_replica([&](replication::Replica&, Instant) { node.get_replica_host().force_peer_address(peer); });
+      });
+  node.add_route("POST", "/v1/bypass", Scope::kAdmin, [&node](const HttpRequest& request, HttpResponse& response) {
     request.refuse_unknown_parameters({});
     const NodeConfig& config = node.get_context().get_node();
     if (config.role != Role::kFilter) throw Error("{} is a tracker; only filters have a bypass", config.name);

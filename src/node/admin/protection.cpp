@@ -10,6 +10,7 @@
 #include "io/http/cluster_status.h"
 #include "node/admin/site_assessment.h"
 #include "node/evidence/traffic_comparison.h"
+#include "node/evidence/upstream_assessment.h"
 #include "replication/model/quorum.h"
 
 namespace seawall {
@@ -78,6 +79,9 @@ class Assessment {
     }
     for (const SiteProblem& problem : assess_sites(nodes)) {
       problems_.push_back({problem.stops_joins ? Level::kPartial : Level::kWarning, problem.text});
+    }
+    for (const UpstreamProblem& problem : assess_upstream(nodes)) {
+      problems_.push_back({problem.harms_players ? Level::kPartial : Level::kWarning, problem.text});
     }
     for (const json& node : nodes) check_state(node);
     for (const json& node : nodes) check_faults(node);
@@ -235,6 +239,9 @@ class Assessment {
     const Nodes& same_role = node.at("role") == "filter" ? filters_ : trackers_;
     if (missing_count > 0 && sum_numbers(same_role, "/connected_router_count") > 0) {
       add_problem(Level::kWarning, "{} has no BFD session with {} of {} routers", name, missing_count, router_count);
+    }
+    if (get_number(node, "/counters/bgp_sessions_down") > 0) {
+      add_problem(Level::kWarning, "{} lacks a BGP session with a router", name);
     }
     if (get_number(node, "/is_stop_pending") != 0) add_problem(Level::kWarning, "{} is waiting to stop", name);
     if (get_number(node, "/is_bfd_slow") != 0) {

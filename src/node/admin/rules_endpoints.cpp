@@ -13,6 +13,8 @@
 #include "node/admin/endpoints.h"
 #include "node/admin/rule_changer.h"
 #include "node/admin/rule_history.h"
+#include "node/admin/server_endpoints.h"
+#include "node/admin/token_endpoints.h"
 #include "node/feeds/feed_fetcher.h"
 #include "node/replica/rule_batch_editor.h"
 #include "rules/formats/codec.h"
@@ -37,16 +39,6 @@ constexpr size_t kRuleExpansionFactor = 64;
 /// Changes that wait for a quorum leave room for the requests that diagnose and restore it.
 constexpr size_t kChangeCountMax = HttpServer::kRequestCountMax - 8;
 
-/// Reads the operation of one route. It may add fields to `reply`.
-using OperationReader = Operation (*)(AdminApi& api, const HttpRequest& request, json& reply);
-
-struct ChangeRoute {
-  const char* path;
-  OperationReader read_operation;
-  std::vector<std::string_view> parameters;
-  bool is_dry_run = false;
-};
-
 rules::ServerChoice read_server_choice(const HttpRequest& request) {
   return parse_enum(request.find_parameter("servers").value_or("merge"), rules::kServerChoiceNames);
 }
@@ -64,6 +56,8 @@ bool has_request_id(const HttpRequest& request) { return !request.find_parameter
 uint64_t read_request_id(const HttpRequest& request) {
   if (!has_request_id(request)) return rules::draw_request_id();
   std::string key = request.path;
+  if (request.method != "POST") key += "\n" + request.method;
+  if (!request.principal.name.empty()) key += "\n" + request.principal.name;
   for (const auto& [name, value] : request.query) key += fmt::format("\n{}={}", name, value);
   return rules::derive_request_id(key + "\n" + request.body);
 }
@@ -117,11 +111,7 @@ Operation read_server_edit(AdminApi& /*api*/, const HttpRequest& request, json& 
 }
 
 uint32_t parse_block_seconds(const std::string& text) {
-  const auto duration =
-      text.ends_with('d') && !text.ends_with("second")
-          ? std::chrono::days(parse_unsigned(text.substr(0, text.size() - 1), 1, 366, "the number of days"))
-          : std::chrono::ceil<std::chrono::seconds>(parse_duration(text));
-  return static_cast<uint32_t>(std::min<int64_t>(duration.count(), UINT32_MAX));
+  return static_cast<uint32_t>(std::min<int64_t>(parse_long_duration(text, 366).count(), UINT32_MAX));
 }
 
 Operation read_block(AdminApi& /*api*/, const HttpRequest& request, json& /*reply*/) {
@@ -179,19 +169,21 @@ void send_dry_run(RuleChanger& changer, rules::ChangeRequest change, json reply,
 
 void handle_change(AdminApi& api, RuleChanger& changer, const ChangeRoute& route, const HttpRequest& request,
                    HttpResponse& response) {
-  const bool is_dry_run = route.is_dry_run || request.get_integer("dry_run", 0) != 0;
+  const bool is_dry_run = route.mode == ChangeMode::kDryRun || request.get_integer("dry_run", 0) != 0;
   std::vector<std::string_view> parameters = route.parameters;
-  parameters.insert(parameters.end(), {"expected_version", "author", "confirm", "request_id", "dry_run"});
+  parameters.insert(parameters.end(), {"author", "request_id"});
+  if (route.mode != ChangeMode::kPlain) parameters.insert(parameters.end(), {"expected_version", "confirm", "dry_run"});
   if (is_dry_run) parameters.insert(parameters.end(), {"progress", "sessions"});
   request.refuse_unknown_parameters(parameters);
 
   // A small edit or a block does not open the rule set unless its sessions need a check, so it waits for nothing.
-  if (is_dry_run || route.read_operation == read_rollback || request.body.size() > kSmallBodyBytesMax) {
+  if (is_dry_run || route.read_operation == read_rollback ||
+      (request.body.size() > kSmallBodyBytesMax && route.mode != ChangeMode::kPlain)) {
     request.memory->reserve_bytes(estimate_rule_set_bytes(api, request.body.size()));
   }
   json reply = json::object();
   rules::ChangeRequest change{.id = read_request_id(request),
-                              .author = rules::parse_free_text(request.find_parameter("author").value_or("api")),
+                              .author = read_author(request),
                               .expected_version = find_integer_parameter(request, "expected_version"),
                               .is_confirmed = request.get_integer("confirm", 0) != 0,
                               .operation = route.read_operation(api, request, reply)};
@@ -205,16 +197,30 @@ void handle_change(AdminApi& api, RuleChanger& changer, const ChangeRoute& route
   }
 
   const bool is_server_edit = std::holds_alternative<rules::ServerEdit>(change.operation);
+  const bool sets_customer_rules = std::holds_alternative<rules::SetCustomerRules>(change.operation);
   const rules::ChangeResult result =
       changer.submit_request(std::move(change), has_request_id(request), *request.memory, &response);
   reply.update({{"version", result.version}, {"changed", result.status == rules::ChangeStatus::kApplied}});
   if (result.restored_version) reply["restored_version"] = *result.restored_version;
   if (is_server_edit) reply["server_count"] = result.server_count;
+  if (sets_customer_rules) reply["rules_version"] = result.version;
   if (!result.notes.empty()) reply["notes"] = result.notes;
   response.send_json(reply);
 }
 
 }  // namespace
+
+std::string read_author(const HttpRequest& request) {
+  if (!request.principal.name.empty()) return request.principal.name;
+  return rules::parse_free_text(request.find_parameter("author").value_or("api"));
+}
+
+std::chrono::seconds parse_long_duration(const std::string& text, uint64_t day_count_max) {
+  return text.ends_with('d') && !text.ends_with("second")
+             ? std::chrono::days(
+                   parse_unsigned(text.substr(0, text.size() - 1), 1, day_count_max, "the number of days"))
+             : std::chrono::ceil<std::chrono::seconds>(parse_duration(text));
+}
 
 size_t estimate_rule_set_bytes(AdminApi& api, size_t request_size) {
   const std::optional<replication::RuleSet> active = api.get_active_rules();
@@ -225,16 +231,8 @@ void add_rules_endpoints(AdminApi& api) {
   add_rules_query_endpoints(api);
   const auto changer = std::make_shared<RuleChanger>(api);
   const auto change_count = std::make_shared<std::atomic<size_t>>();
-  for (const ChangeRoute& route :
-       std::vector<ChangeRoute>{{"/v1/rules", read_push, {"servers", "incomplete", "unrecorded_version"}},
-                                {"/v1/rules/dry-run", read_push, {"servers", "incomplete", "unrecorded_version"}, true},
-                                {"/v1/rules/rollback", read_rollback, {"version", "servers"}},
-                                {"/v1/rules/servers", read_server_edit},
-                                {"/v1/rules/block", read_block, {"source", "server", "for"}},
-                                {"/v1/sessions/kick", read_kick, {"client", "server", "for"}},
-                                {"/v1/rules/unblock", read_unblock, {"source", "server"}},
-                                {"/v1/rules/mode", read_mode, {"server", "mode"}}}) {
-    api.add_route("POST", route.path,
+  const auto add_change_route = [&](const ChangeRoute& route) {
+    api.add_route(route.method, route.path, route.access,
                   [&api, changer, change_count, route](const HttpRequest& request, HttpResponse& response) {
                     const absl::Cleanup release_capacity = [&] { --*change_count; };
                     if (++*change_count > kChangeCountMax) {
@@ -243,7 +241,18 @@ void add_rules_endpoints(AdminApi& api) {
                     }
                     handle_change(api, *changer, route, request, response);
                   });
-  }
+  };
+  const std::vector<std::string_view> push_parameters{"servers", "incomplete", "unrecorded_version"};
+  add_change_route({"POST", "/v1/rules", Scope::kRulesWrite, read_push, push_parameters});
+  add_change_route({"POST", "/v1/rules/dry-run", Scope::kRulesWrite, read_push, push_parameters, ChangeMode::kDryRun});
+  add_change_route({"POST", "/v1/rules/rollback", Scope::kRulesWrite, read_rollback, {"version", "servers"}});
+  add_change_route({"POST", "/v1/rules/servers", Scope::kServersWrite, read_server_edit});
+  add_change_route({"POST", "/v1/rules/block", Scope::kBlocksWrite, read_block, {"source", "server", "for"}});
+  add_change_route({"POST", "/v1/sessions/kick", Scope::kBlocksWrite, read_kick, {"client", "server", "for"}});
+  add_change_route({"POST", "/v1/rules/unblock", Scope::kBlocksWrite, read_unblock, {"source", "server"}});
+  add_change_route({"POST", "/v1/rules/mode", Scope::kRulesWrite, read_mode, {"server", "mode"}});
+  add_server_endpoints(api, add_change_route);
+  add_token_endpoints(api, add_change_route);
 }
 
 }  // namespace seawall

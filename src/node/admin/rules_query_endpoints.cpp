@@ -27,13 +27,6 @@ using nlohmann::json;
 /// Covers a failover and the swap of a large set.
 constexpr std::chrono::seconds kCurrentRulesTimeout{3};
 
-std::shared_ptr<const rules::RuleSet> get_compiled_rules(AdminApi& api) {
-  wait_for_current_rules(api);
-  auto active = api.get_context().get_rules();
-  if (!active) throw_missing_rules();
-  return active;
-}
-
 std::optional<replication::RuleSet> find_rule_version(AdminApi& api, std::optional<uint64_t> version) {
   std::optional<replication::RuleSet> active = api.get_active_rules();
   if (!active) throw_missing_rules();
@@ -84,7 +77,7 @@ void send_history(AdminApi& api, const HttpRequest& request, HttpResponse& respo
 
 void send_servers(AdminApi& api, const HttpRequest& request, HttpResponse& response) {
   request.refuse_unknown_parameters({"server"});
-  const auto active = get_compiled_rules(api);
+  const auto active = get_current_rules(api);
   const rules::Spec& spec = active->get_spec();
   const std::optional<std::string> identifier = request.find_parameter("server");
   const std::span<const rules::Server> servers =
@@ -94,6 +87,8 @@ void send_servers(AdminApi& api, const HttpRequest& request, HttpResponse& respo
   }
   send_json_list(response, {{"version", spec.version}}, "servers", servers.size(), [&](size_t index) {
     json server = rules::format_server_json(servers[index]);
+    if (const std::string_view tenant = rules::get_tenant(spec, servers[index].name); !tenant.empty())
+      server["tenant"] = tenant;
     server["mode"] =
         format_enum(rules::find_mode(spec, servers[index].address).value_or(rules::Mode::kEnforce), rules::kModeNames);
     return server;
@@ -102,7 +97,7 @@ void send_servers(AdminApi& api, const HttpRequest& request, HttpResponse& respo
 
 void send_blocks(AdminApi& api, const HttpRequest& request, HttpResponse& response) {
   request.refuse_unknown_parameters({});
-  const auto active = get_compiled_rules(api);
+  const auto active = get_current_rules(api);
   std::vector<const rules::Rule*> blocks;
   for (const rules::Rule& rule : active->get_rules()) {
     if (rules::is_timed_block(rule)) blocks.push_back(&rule);
@@ -155,6 +150,13 @@ void wait_for_current_rules(AdminApi& api, bool ignores_pending_set) {
   }
 }
 
+std::shared_ptr<const rules::RuleSet> get_current_rules(AdminApi& api) {
+  wait_for_current_rules(api);
+  auto active = api.get_context().get_rules();
+  if (!active) throw_missing_rules();
+  return active;
+}
+
 replication::RuleSet load_rule_version(AdminApi& api, std::optional<uint64_t> version) {
   if (auto rule_set = find_rule_version(api, version)) return std::move(*rule_set);
   wait_for_current_rules(api);
@@ -165,10 +167,10 @@ replication::RuleSet load_rule_version(AdminApi& api, std::optional<uint64_t> ve
 }
 
 void add_rules_query_endpoints(AdminApi& api) {
-  api.add_route("GET", "/v1/rules", std::bind_front(send_rules, std::ref(api)));
-  api.add_route("GET", "/v1/rules/history", std::bind_front(send_history, std::ref(api)));
-  api.add_route("GET", "/v1/rules/servers", std::bind_front(send_servers, std::ref(api)));
-  api.add_route("GET", "/v1/rules/blocks", std::bind_front(send_blocks, std::ref(api)));
+  api.add_route("GET", "/v1/rules", Scope::kRulesRead, std::bind_front(send_rules, std::ref(api)));
+  api.add_route("GET", "/v1/rules/history", Scope::kRulesRead, std::bind_front(send_history, std::ref(api)));
+  api.add_route("GET", "/v1/rules/servers", Scope::kServersRead, std::bind_front(send_servers, std::ref(api)));
+  api.add_route("GET", "/v1/rules/blocks", Scope::kRulesRead, std::bind_front(send_blocks, std::ref(api)));
 }
 
 }  // namespace seawall

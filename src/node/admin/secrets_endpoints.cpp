@@ -56,8 +56,8 @@ void add_secrets_endpoints(const WorkerContext& context, HttpServer& admin_serve
   const auto send_description = [&context](const HttpRequest& /*request*/, HttpResponse& response) {
     response.send_json(describe_credentials(context.get_secrets().get_credentials()));
   };
-  admin_server.add_route("GET", "/v1/secrets", send_description);
-  admin_server.add_route("PUT", "/v1/secrets",
+  admin_server.add_route("GET", "/v1/secrets", Scope::kAdmin, send_description);
+  admin_server.add_route("PUT", "/v1/secrets", Scope::kAdmin,
                          [&, send_description, mutex = std::make_shared<std::mutex>()](const HttpRequest& request,
                                                                                        HttpResponse& response) {
                            const std::scoped_lock lock(*mutex);

@@ -1,12 +1,16 @@
 // Lists, exports and imports the live sessions.
 #include <algorithm>
+#include <ctime>
 #include <nlohmann/json.hpp>
 #include <thread>
 
 #include "io/clock.h"
+#include "io/http/memory_budget.h"
 #include "node/admin/endpoints.h"
+#include "node/admin/server_endpoints.h"
 #include "node/admin/session_queries.h"
 #include "replication/replica.h"
+#include "replication/sessions/session_stamp.h"
 #include "rules/changes/class_change.h"
 #include "rules/formats/session_file.h"
 #include "rules/lookup/rule_set.h"
@@ -18,13 +22,19 @@ namespace {
 using namespace std::chrono_literals;
 using nlohmann::json;
 
-json list_sessions(AdminApi& api, const SessionSelector& selector, size_t limit, ProgressReply& reply) {
+/// So the requests of all tenants together cannot exhaust the working memory.
+constexpr size_t kTenantSessionCountMax = 2000;
+
+json list_sessions(AdminApi& api, const SessionSelector& selector, size_t limit,
+                   const std::function<bool(const SessionEntry&)>& is_visible,
+                   const std::function<void(double fraction)>& report_progress) {
   std::vector<SessionEntry> listed;
   size_t match_count = 0;
   scan_sessions(api, selector, [&](std::span<const SessionEntry> entries, double fraction) {
-    match_count += entries.size();
-    std::ranges::copy(entries.first(std::min(entries.size(), limit - listed.size())), std::back_inserter(listed));
-    reply.report_progress(fraction);
+    for (const SessionEntry& entry : entries) {
+      if (is_visible(entry) && ++match_count <= limit) listed.push_back(entry);
+    }
+    report_progress(fraction);
   });
   std::ranges::sort(listed, {}, &SessionEntry::key);
   const ExpiryClock clock = api.get_context().get_table().get_clock();
@@ -40,11 +50,47 @@ json list_sessions(AdminApi& api, const SessionSelector& selector, size_t limit,
   return {{"match_count", match_count}, {"sessions", std::move(sessions)}};
 }
 
+/// Returns a test of whether the primary has established or refreshed a session after `time`, in seconds since 1970.
+std::function<bool(const SessionEntry&)> make_activity_test(WorkerContext& context, int64_t time) {
+  replication::ReplicatedState state;
+  const auto timeouts = get_timeout_ticks(context);
+  for (size_t index = 0; index < timeouts.size(); ++index) state.timeouts.at(index).next_ticks = timeouts[index];
+  const auto age = std::chrono::system_clock::now() - std::chrono::system_clock::from_time_t(time + 1);
+  state.clock.tick =
+      context.get_table().get_clock().tick - static_cast<int32_t>(std::min<int64_t>(age / kTickDuration, kTickSpanMax));
+  return [state](const SessionEntry& entry) {
+    return entry.value.active_until > replication::compute_active_until(state, entry.key, entry.value.timeout_class);
+  };
+}
+
+void send_server_sessions(AdminApi& api, const HttpRequest& request, HttpResponse& response) {
+  request.refuse_unknown_parameters({"client", "protocol", "limit"});
+  const SelectedServer server = select_server(api, request);
+  SessionSelector selector = parse_selector(request);
+  selector.server = {server.entries.front()->address, server.entries.back()->address};
+  const size_t limit = parse_limit(request);
+  const bool is_tenant = !request.principal.tenant.empty();
+  if (is_tenant && limit > kTenantSessionCountMax)
+    throw Error("limit is at most {} for a tenant", kTenantSessionCountMax);
+  // A session outlives its server, so the table may still have the players of the port's previous customer.
+  const auto is_own = make_activity_test(api.get_context(), is_tenant ? server.customer->assignment_time : 0);
+  request.memory->reserve_bytes(limit * kListedSessionBytesMax);
+  const std::string reply =
+      list_sessions(
+          api, selector, limit,
+          [&](const SessionEntry& entry) { return server.has_flow(entry.key) && (!is_tenant || is_own(entry)); },
+          [](double /*fraction*/) {})
+          .dump();
+  request.memory->release();  // A client that stops reading must delay no other request.
+  response.send(200, "application/json", reply + '\n');
+}
+
 void export_sessions(AdminApi& api, const HttpRequest& request, HttpResponse& response) {
   request.refuse_unknown_parameters({"client", "server", "protocol"});
   std::string text;
   bool has_begun = false;
-  scan_sessions(api, parse_selector(request), [&](std::span<const SessionEntry> entries, double /*fraction*/) {
+  const SessionSelector selector = parse_selector(request, api.get_context().get_rules().get());
+  scan_sessions(api, selector, [&](std::span<const SessionEntry> entries, double /*fraction*/) {
     if (!std::exchange(has_begun, true)) {
       response.begin_stream("text/csv");
       response.write(rules::format_session_header());
@@ -159,16 +205,22 @@ void import_sessions(AdminApi& api, const HttpRequest& request, HttpResponse& re
 }  // namespace
 
 void add_session_endpoints(AdminApi& api) {
-  api.add_route("GET", "/v1/sessions", [&api](const HttpRequest& request, HttpResponse& response) {
-    request.refuse_unknown_parameters({"client", "server", "protocol", "limit"});
-    const SessionSelector selector = parse_selector(request);
-    const size_t limit = parse_limit(request);
-    ProgressReply reply(api, response);
-    reply.send_result(*request.memory, limit * kListedSessionBytesMax,
-                      [&] { return list_sessions(api, selector, limit, reply); });
-  });
-  api.add_route("GET", "/v1/sessions/export", std::bind_front(export_sessions, std::ref(api)));
-  api.add_route("POST", "/v1/sessions/import", std::bind_front(import_sessions, std::ref(api)));
+  api.add_route("GET", "/v1/sessions", Scope::kSessionsRead,
+                [&api](const HttpRequest& request, HttpResponse& response) {
+                  request.refuse_unknown_parameters({"client", "server", "protocol", "limit"});
+                  const SessionSelector selector = parse_selector(request, api.get_context().get_rules().get());
+                  const size_t limit = parse_limit(request);
+                  ProgressReply reply(api, response);
+                  reply.send_result(*request.memory, limit * kListedSessionBytesMax, [&] {
+                    return list_sessions(
+                        api, selector, limit, [](const SessionEntry& /*entry*/) { return true; },
+                        std::bind_front(&ProgressReply::report_progress, &reply));
+                  });
+                });
+  api.add_route("GET", "/v1/servers/{name}/sessions", open_to_tenants(Scope::kSessionsRead),
+                std::bind_front(send_server_sessions, std::ref(api)));
+  api.add_route("GET", "/v1/sessions/export", Scope::kSessionsRead, std::bind_front(export_sessions, std::ref(api)));
+  api.add_route("POST", "/v1/sessions/import", Scope::kAdmin, std::bind_front(import_sessions, std::ref(api)));
 }
 
 }  // namespace seawall

@@ -6,6 +6,7 @@
 #include "io/http/memory_budget.h"
 #include "rules/formats/session_file.h"
 #include "rules/lookup/rule_set.h"
+#include "rules/lookup/server_selection.h"
 
 namespace seawall {
 
@@ -28,10 +29,14 @@ uint64_t require_verified_table(AdminApi& api) {
 
 }  // namespace
 
-SessionSelector parse_selector(const HttpRequest& request) {
+SessionSelector parse_selector(const HttpRequest& request, const rules::RuleSet* rule_set) {
   SessionSelector selector;
   if (const auto text = request.find_parameter("client")) selector.remote = EndpointSelector::parse_text(*text);
-  if (const auto text = request.find_parameter("server")) selector.server = EndpointSelector::parse_text(*text);
+  if (const auto text = request.find_parameter("server"); text && rule_set != nullptr && rules::is_server_name(*text)) {
+    selector.select_services(rules::select_named_servers(rule_set->get_spec(), *text));
+  } else if (text) {
+    selector.server = EndpointSelector::parse_text(*text);
+  }
   if (const auto text = request.find_parameter("protocol"))
     selector.transport = parse_enum(*text, rules::kTransportNames);
   return selector;

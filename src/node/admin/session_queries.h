@@ -10,8 +10,8 @@
 // What the endpoints for live sessions and for their history share.
 namespace seawall {
 
-/// Reads the parameters `client`, `server` and `protocol`.
-SessionSelector parse_selector(const HttpRequest& request);
+/// Reads the parameters `client`, `server` and `protocol`. With a `rule_set`, `server` may be a name.
+SessionSelector parse_selector(const HttpRequest& request, const rules::RuleSet* rule_set = nullptr);
 /// Reads the parameter `limit`.
 size_t parse_limit(const HttpRequest& request);
 

@@ -2,6 +2,7 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "filter/verdict.h"
 #include "io/clock.h"
 #include "io/http/cluster_status.h"
 #include "node/admin/endpoints.h"
@@ -18,6 +19,9 @@ constexpr std::string_view kPage =
 constexpr std::string_view kScript =
 #include "node/admin/status_page/status.js.inc"
     ;
+constexpr std::string_view kStyle =
+#include "node/admin/status_page/status.css.inc"
+    ;
 
 /// The status of all nodes. The monitor port has no authentication, so viewers share one round of requests.
 class SiteStatusCache {
@@ -30,6 +34,7 @@ class SiteStatusCache {
       site.update(list_public_attacks(cluster, api.get_context().get_secrets()));
       site["protection"] = assess_protection(site.at("nodes"));
       for (nlohmann::json& status : site.at("nodes")) remove_block_counters(status);
+      for (const auto& [name, description] : filter::kReasons) site["reasons"][name] = description;
       body_ = site.dump();
       expiry_ = read_clock() + kLifetime;
     }
@@ -51,6 +56,9 @@ void add_status_page_endpoints(AdminApi& api) {
       "/", [](const HttpRequest&, HttpResponse& response) { response.send(200, "text/html; charset=utf-8", kPage); });
   api.add_monitor_route("/status.js", [](const HttpRequest&, HttpResponse& response) {
     response.send(200, "text/javascript; charset=utf-8", kScript);
+  });
+  api.add_monitor_route("/status.css", [](const HttpRequest&, HttpResponse& response) {
+    response.send(200, "text/css; charset=utf-8", kStyle);
   });
   api.add_monitor_route(
       "/v1/site", [&api, cache = std::make_shared<SiteStatusCache>()](const HttpRequest&, HttpResponse& response) {

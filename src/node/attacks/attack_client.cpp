@@ -8,22 +8,6 @@
 
 namespace seawall {
 
-AttackQuery AttackQuery::parse_request(const HttpRequest& request) {
-  request.refuse_unknown_parameters({"limit", "active", "address", "id"});
-  AttackQuery query{.is_active_only = request.get_integer("active", 0) != 0,
-                    .id = request.find_parameter("id").value_or("")};
-  query.count_max = request.get_integer("limit", query.count_max);
-  if (const auto address = request.find_parameter("address")) query.address = parse_prefix(*address);
-  return query;
-}
-
-bool AttackQuery::matches(const attacks::Event& event) const {
-  if ((is_active_only && !event.is_active()) || (!id.empty() && id != event.id)) return false;
-  if (!address) return true;
-  const Prefix target = event.parse_target_prefix();
-  return address->contains(target.address) || target.contains(address->address);
-}
-
 size_t call_nodes(const std::vector<NodeConfig>& nodes, const std::function<void(const NodeConfig&)>& use_node) {
   std::vector<std::future<void>> calls;
   calls.reserve(nodes.size());
@@ -43,9 +27,7 @@ size_t call_nodes(const std::vector<NodeConfig>& nodes, const std::function<void
 
 std::optional<std::vector<attacks::Event>> fetch_attacks(const ClusterConfig& cluster, const Secrets& secrets,
                                                          const AttackQuery& query, std::chrono::milliseconds timeout) {
-  HttpQuery parameters{
-      {"limit", std::to_string(query.count_max)}, {"active", query.is_active_only ? "1" : "0"}, {"id", query.id}};
-  if (query.address) parameters["address"] = to_string(*query.address);
+  const HttpQuery parameters = query.format_parameters();
   std::vector<NodeConfig> voters;
   std::ranges::copy_if(cluster.nodes, std::back_inserter(voters), &NodeConfig::is_voter);
   attacks::EventLog log;

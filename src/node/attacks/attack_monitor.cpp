@@ -2,6 +2,7 @@
 
 #include <absl/time/clock.h>
 
+#include <future>
 #include <limits>
 #include <random>
 #include <set>
@@ -12,6 +13,7 @@
 #include "node/attacks/attack_client.h"
 #include "node/attacks/attack_store.h"
 #include "node/attacks/attack_webhook.h"
+#include "node/upstream/controller.h"
 
 namespace seawall {
 namespace {
@@ -51,10 +53,11 @@ void append_attack_gauges(std::vector<Event> events, std::vector<NamedValue>& va
 
 class AttackMonitor::Implementation {
  public:
-  Implementation(AdminApi& api, attacks::JoinCounters& joins)
+  Implementation(AdminApi& api, attacks::JoinCounters& joins, upstream::Controller& upstream)
       : api_(api),
         context_(api.get_context()),
         joins_(joins),
+        upstream_(upstream),
         store_(context_.get_directory().get_data_directory(context_.get_node().name) / "attacks", log_),
         webhook_(context_.get_directory().get_secrets_directory(), log_) {
     add_routes();
@@ -107,28 +110,35 @@ class AttackMonitor::Implementation {
   std::vector<Event> list_events(const HttpRequest& request) {
     load_events_once();
     const AttackQuery query = AttackQuery::parse_request(request);
-    return log_.list_events([&](const Event& event) { return query.matches(event); }, query.count_max);
+    std::vector<Event> events =
+        log_.list_events([&](const Event& event) { return query.matches(event); }, query.count_max);
+    if (query.id.empty()) {  // No list shows the series, which can be most of an event's size.
+      for (Event& event : events) event.series = {};
+    }
+    return events;
   }
 
   void add_routes() {
-    api_.add_route("GET", "/v1/attacks/records", [this](const HttpRequest& request, HttpResponse& response) {
-      const std::vector<Event> events = list_events(request);
-      response.begin_stream("application/json");
-      for (size_t index = 0; index < events.size(); ++index) {
-        response.write((index == 0 ? '[' : ',') +
-                       json(events[index]).dump(-1, ' ', false, json::error_handler_t::replace));
-      }
-      response.write(events.empty() ? "[]\n" : "]\n");
-    });
-    api_.add_route("GET", "/v1/attacks/changes", [this](const HttpRequest& request, HttpResponse& response) {
-      const bool is_same_log = request.get_integer("log_id", 0) == log_id_;
-      const auto changes = log_.list_changes(is_same_log ? request.get_integer("after", 0) : 0, kEventsPerReplyMax);
-      response.send_json({{"log_id", log_id_},
-                          {"last_change", changes.last_change},
-                          {"can_collect", can_collect_.load()},
-                          {"has_webhook_url", webhook_.has_url()},
-                          {"events", changes.events}});
-    });
+    api_.add_route("GET", "/v1/attacks/records", Scope::kAdmin,
+                   [this](const HttpRequest& request, HttpResponse& response) {
+                     const std::vector<Event> events = list_events(request);
+                     response.begin_stream("application/json");
+                     for (size_t index = 0; index < events.size(); ++index) {
+                       response.write((index == 0 ? '[' : ',') +
+                                      json(events[index]).dump(-1, ' ', false, json::error_handler_t::replace));
+                     }
+                     response.write(events.empty() ? "[]\n" : "]\n");
+                   });
+    api_.add_route(
+        "GET", "/v1/attacks/changes", Scope::kAdmin, [this](const HttpRequest& request, HttpResponse& response) {
+          const bool is_same_log = request.get_integer("log_id", 0) == log_id_;
+          const auto changes = log_.list_changes(is_same_log ? request.get_integer("after", 0) : 0, kEventsPerReplyMax);
+          response.send_json({{"log_id", log_id_},
+                              {"last_change", changes.last_change},
+                              {"can_collect", can_collect_.load()},
+                              {"has_webhook_url", webhook_.has_url()},
+                              {"events", changes.events}});
+        });
   }
 
   void update_events() {
@@ -153,6 +163,8 @@ class AttackMonitor::Implementation {
       if (abilities.has_webhook_url) has_other_notifier = true;
     });
     attacks::Measurement measurement = start_measurement();
+    std::future<upstream::Observation> pending_observation;
+    if (!has_other_collector) pending_observation = std::async([this] { return upstream_.fetch_observation(); });
     const bool could_collect = can_collect_.exchange(has_other_collector || fetch_reports(filters, measurement.report));
     // The first filter answers all voters in the same interval, so a preceding one gets an interval to report that.
     if (can_collect_ && !could_collect && has_preceding_voter && !has_other_collector) return;
@@ -169,11 +181,14 @@ class AttackMonitor::Implementation {
     measurement.gap_seconds_max = std::max(elapsed_seconds - measurement.seconds, 0.0);
     collection_time_ = measurement_time_;
     if (!is_collector) return;
+    const upstream::Observation observation = pending_observation.get();
+    measurement.report.add_report(observation.undiverted_traffic);
     for (const Event& event : detector_.add_measurement(measurement)) {
       spdlog::default_logger()
           ->clone(event.is_active() ? "attack_started" : "attack_ended")
           ->log(event.is_active() ? spdlog::level::warn : spdlog::level::info, summarize_event(event));
     }
+    upstream_.apply_policy(observation, detector_.get_attacked_targets());
   }
 
   VoterAbilities fetch_changes(const NodeConfig& voter) {
@@ -224,6 +239,7 @@ class AttackMonitor::Implementation {
   AdminApi& api_;
   const WorkerContext& context_;
   attacks::JoinCounters& joins_;
+  upstream::Controller& upstream_;
   attacks::EventLog log_;
   const uint64_t log_id_ = uint64_t{std::random_device()()} + 1;  ///< Change numbers are valid for one process only.
   std::once_flag load_flag_;
@@ -244,8 +260,8 @@ class AttackMonitor::Implementation {
   std::jthread collector_thread_;
 };
 
-AttackMonitor::AttackMonitor(AdminApi& api, attacks::JoinCounters& joins)
-    : implementation_(std::make_unique<Implementation>(api, joins)) {}
+AttackMonitor::AttackMonitor(AdminApi& api, attacks::JoinCounters& joins, upstream::Controller& upstream)
+    : implementation_(std::make_unique<Implementation>(api, joins, upstream)) {}
 AttackMonitor::~AttackMonitor() = default;
 
 void AttackMonitor::start() { implementation_->start(); }

@@ -9,6 +9,10 @@
 
 namespace seawall {
 
+namespace upstream {
+class Controller;
+}
+
 /// A voter's part in recording attacks. It uses only the admin API, so it never delays replication or needs a quorum.
 ///
 /// Every second, each voter fetches the changed events of the others. The one with the lowest id that reaches a filter
@@ -17,8 +21,8 @@ namespace seawall {
 /// it. Notifications are discarded while every voter says that it has none.
 class AttackMonitor {
  public:
-  /// Adds the routes under /v1/attacks.
-  AttackMonitor(AdminApi& api, attacks::JoinCounters& joins);
+  /// Adds the routes under /v1/attacks. The collector passes each measurement to `upstream`.
+  AttackMonitor(AdminApi& api, attacks::JoinCounters& joins, upstream::Controller& upstream);
   ~AttackMonitor();
 
   void start();

@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "rules/lookup/rule_set.h"
+#include "attacks/prefix_namer.h"
 
 namespace seawall {
 namespace {
@@ -20,17 +20,10 @@ constexpr std::array<StageText, kTrafficStageCount> kStages{
     {{"received", Role::kFilter, "Estimated TCP and UDP packets from the Internet."},
      {"forwarded", Role::kFilter, "Those of them that were forwarded after the handshake of their flow."},
      {"mirrored", Role::kTracker, "Estimated TCP and UDP packets from the Internet in a VXLAN mirror."},
-     {"tapped", Role::kTracker, "Estimated TCP and UDP packets from the Internet in a tap or a GRE mirror."}}};
+     {"tapped", Role::kTracker, "Estimated TCP and UDP packets from the Internet in a tap or a GRE mirror."},
+     {"undiverted", Role::kTracker, "Those in any mirror for undiverted addresses, which the other counts omit."}}};
 
 constexpr std::string_view kOtherLabel = "other";
-
-/// Such packets come from the operator's own networks, whose traffic no router diverts.
-bool is_private_address(const Address& address) {
-  static const std::array kPrefixes{parse_prefix("10.0.0.0/8"),     parse_prefix("172.16.0.0/12"),
-                                    parse_prefix("192.168.0.0/16"), parse_prefix("169.254.0.0/16"),
-                                    parse_prefix("fc00::/7"),       parse_prefix("fe80::/10")};
-  return std::ranges::any_of(kPrefixes, [&](const Prefix& prefix) { return prefix.contains(address); });
-}
 
 std::span<const rules::ProtectedPrefix> list_named_prefixes(const rules::RuleSet& rules) {
   const std::span prefixes(rules.get_spec().protected_prefixes);
@@ -50,7 +43,8 @@ std::string find_label(const rules::RuleSet& rules, const Address& address) {
 }  // namespace
 
 void PrefixTraffic::read_samples(const rules::RuleSet* rules, uint64_t loss_count,
-                                 const replication::NodeSet& used_nodes, Instant now) {
+                                 const replication::NodeSet& used_nodes, Instant now,
+                                 const std::function<bool(const Address&)>& is_diverted) {
   Reading reading{.start = std::exchange(read_time_, now), .end = now, .used_nodes = used_nodes};
   bool is_complete = std::exchange(loss_count_, loss_count) == loss_count && now - reading.start < kMargin / 2;
   std::vector<AddressSampler::Sample> samples;
@@ -61,15 +55,17 @@ void PrefixTraffic::read_samples(const rules::RuleSet* rules, uint64_t loss_coun
   }
   if (rules == nullptr) return;  // The readings end, and the next one is not consecutive.
 
+  attacks::PrefixNamer prefix_namer(*rules);
   absl::flat_hash_map<const rules::CompiledPrefix*, Counts::mapped_type*> counts_by_prefix;
   for (const AddressSampler::Sample& sample : samples) {
     reading.period = std::max<uint32_t>(reading.period, sample.period);
     const rules::CompiledPrefix* prefix = rules->find_prefix(sample.destination);
-    if (sample.stage == TrafficStage::kNone || prefix == nullptr) continue;
-    if (rules->is_protected(sample.source) || is_private_address(sample.source)) continue;
+    if (!sample.has_ports() || prefix == nullptr || !sample.is_from_internet(*rules)) continue;
+    const bool is_undiverted = role_ == Role::kTracker && prefix_namer.find_entry(sample.destination)->is_on_demand &&
+                               !(is_diverted && is_diverted(sample.destination));
     Counts::mapped_type*& counts = counts_by_prefix[prefix];
     if (counts == nullptr) counts = &reading.counts[find_label(*rules, sample.destination)];
-    counts->at(static_cast<size_t>(sample.stage)) += sample.packet_count;
+    counts->at(static_cast<size_t>(is_undiverted ? TrafficStage::kUndiverted : sample.stage)) += sample.packet_count;
   }
 
   Counts totals;

@@ -31,8 +31,10 @@ class PrefixTraffic {
 
   /// One thread calls it once per kReadInterval. `loss_count` is the total of the packets that the node has lost, as at
   /// a full queue; no window in which it changes is reported. `used_nodes` are those of this role that may get traffic.
+  /// `is_diverted` says whether an address of an on-demand prefix passes through the filters; if it is empty, none
+  /// does.
   void read_samples(const rules::RuleSet* rules, uint64_t loss_count, const replication::NodeSet& used_nodes,
-                    Instant now);
+                    Instant now, const std::function<bool(const Address&)>& is_diverted = {});
 
   // Any thread may call these.
 

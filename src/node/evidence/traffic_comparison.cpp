@@ -26,6 +26,7 @@ struct PrefixCounts {
   Bounds forwarded;
   Bounds mirrored;
   Bounds tapped;
+  Bounds undiverted;  ///< Around the start and the end of a diversion, the filters have some of these too.
 };
 
 /// The counts of all nodes in the window of one length.
@@ -47,6 +48,7 @@ struct Window {
         counts.received.*bound += stages.value("received", 0.0);
         counts.forwarded.*bound += stages.value("forwarded", 0.0);
         counts.mirrored.*bound += stages.value("mirrored", 0.0);
+        counts.undiverted.*bound += stages.value("undiverted", 0.0);
         // Two trackers may have a tap on the same link.
         const double tapped = stages.value("tapped", 0.0);
         counts.tapped.*bound =
@@ -110,9 +112,9 @@ TrafficComparison compare_traffic(const json& nodes) {
         add_mismatch(result.unfiltered, {prefix, share, length});
       }
       if (has_all_trackers) {
-        const double share =
-            Window::compute_missing_share(counts.forwarded.lower, window.filter_period,
-                                          counts.mirrored.upper + counts.tapped.upper, window.tracker_period);
+        const double share = Window::compute_missing_share(
+            counts.forwarded.lower, window.filter_period,
+            counts.mirrored.upper + counts.tapped.upper + counts.undiverted.upper, window.tracker_period);
         add_mismatch(result.unmirrored, {prefix, share, length});
       }
     }

@@ -29,8 +29,9 @@ Instant get_due_time(const rules::Feed& feed, std::chrono::seconds delay_max = s
 }  // namespace
 
 FeedUpdater::FeedUpdater(AdminApi& api) : api_(api) {
-  api.add_route("GET", "/v1/rules/lists", std::bind_front(&FeedUpdater::send_lists, this));
-  api.add_route("POST", "/v1/rules/lists/update", std::bind_front(&FeedUpdater::handle_update, this));
+  api.add_route("GET", "/v1/rules/lists", Scope::kRulesRead, std::bind_front(&FeedUpdater::send_lists, this));
+  api.add_route("POST", "/v1/rules/lists/update", Scope::kRulesWrite,
+                std::bind_front(&FeedUpdater::handle_update, this));
 }
 
 void FeedUpdater::start() {
@@ -147,8 +148,7 @@ void FeedUpdater::handle_update(const HttpRequest& request, HttpResponse& respon
   request.memory->reserve_bytes(estimate_rule_set_bytes(api_) + kTextFileBytesMax);
   const rules::ChangeResult result =
       update_feed(request.get_parameter("name"),
-                  {.author = rules::parse_free_text(request.find_parameter("author").value_or("api")),
-                   .is_confirmed = request.get_integer("confirm", 0) != 0},
+                  {.author = read_author(request), .is_confirmed = request.get_integer("confirm", 0) != 0},
                   *request.memory, &response, {});
   response.send_json({{"version", result.version}, {"changed", result.status == rules::ChangeStatus::kApplied}});
 }

@@ -153,7 +153,7 @@ void add_history_endpoint(AdminApi& api, HistoryRecorder& recorder) {
   const auto send_history = [&](const HttpRequest& request, HttpResponse& response) {
     request.refuse_unknown_parameters({"client", "server", "protocol", "limit", "since", "until", "all_events"});
     const HistoryRequest parsed{
-        parse_selector(request),
+        parse_selector(request, api.get_context().get_rules().get()),
         parse_limit(request),
         parse_time(request, "since", {}),
         parse_time(request, "until", kWallTimeMax),
@@ -164,7 +164,8 @@ void add_history_endpoint(AdminApi& api, HistoryRecorder& recorder) {
     reply.send_result(*request.memory, estimate_query_bytes(api, parsed),
                       [&] { return query_history(api, recorder, parsed, reply); });
   };
-  for (const char* method : {"GET", "POST"}) api.add_route(method, "/v1/sessions/history", send_history);
+  for (const char* method : {"GET", "POST"})
+    api.add_route(method, "/v1/sessions/history", Scope::kSessionsRead, send_history);
 }
 
 }  // namespace seawall

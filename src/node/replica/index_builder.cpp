@@ -37,7 +37,6 @@ void IndexBuilder::run_loop(const std::stop_token& stop_token) {
       index_.apply_updates(std::span(updates).first(count));
     }
   }
-  index_.end_concurrent_updates();
 }
 
 }  // namespace seawall

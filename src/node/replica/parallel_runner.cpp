@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <future>
+#include <thread>
 #include <vector>
 
 #include "io/thread/thread_priority.h"
@@ -10,10 +11,10 @@
 namespace seawall {
 
 void run_in_parallel(size_t count, const std::function<void(size_t)>& task) {
-  constexpr unsigned kThreadCountMax = 8;
+  constexpr size_t kThreadCountMax = 8;
   if (count == 1) return task(0);
   std::atomic<size_t> next_index = 0;
-  std::vector<std::future<void>> threads(std::clamp(std::thread::hardware_concurrency(), 1U, kThreadCountMax));
+  std::vector<std::future<void>> threads(std::min({list_allowed_cores().size(), count, kThreadCountMax}));
   for (auto& thread : threads) {
     thread = std::async(std::launch::async | std::launch::deferred, [&, caller = std::this_thread::get_id()] {
       // If no thread can be created, the caller runs this.

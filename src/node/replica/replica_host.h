@@ -77,6 +77,7 @@ class ReplicaHost final : private replication::Environment {
   replication::ClassMoveProgress get_class_move_progress() const override;
   void append_to_image(ImageId image, SharedBytes record) override { disk_.append_to_image(image, std::move(record)); }
   void commit_image(ImageId image) override { disk_.commit_image(image); }
+  void sync_images() override { disk_.sync_images(); }
   void close_image(ImageId image) override { disk_.close_image(image); }
   void store_last_insert(const replication::Version& version) override { disk_.store_last_insert(version); }
   void report_disk_problem(const std::string& message) override { disk_.report_problem(message); }

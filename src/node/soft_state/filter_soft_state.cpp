@@ -51,6 +51,10 @@ void FilterSoftState::handle_message(NodeId source, const soft_state::Message& m
     usage_exchange_.handle_report(source, *usage, context);
   } else if (const auto* limit_usage = std::get_if<soft_state::LimitUsageReport>(&message)) {
     usage_exchange_.handle_report(source, *limit_usage, context);
+  } else if (const auto* budget_request = std::get_if<soft_state::BudgetRequest>(&message)) {
+    budget_exchange_.handle_request(source, *budget_request, context);
+  } else if (const auto* grant = std::get_if<soft_state::BudgetGrant>(&message)) {
+    budget_exchange_.handle_grant(*grant, context);
   }
 }
 
@@ -60,6 +64,7 @@ Duration FilterSoftState::send_pending(const Context& context) {
   if (context.rules != nullptr) probe_reply_receiver_.apply_rules(*context.rules);
   fragment_exchange_.send_reports(context);
   usage_exchange_.send_reports(context);
+  budget_exchange_.send_request(context);
   return handover_log_.is_streaming(context.now) ? kStreamingInterval : kPollInterval;
 }
 

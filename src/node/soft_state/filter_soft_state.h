@@ -4,6 +4,7 @@
 #include <boost/lockfree/spsc_queue.hpp>
 #include <deque>
 
+#include "filter/admission/budget_exchange.h"
 #include "filter/counters.h"
 #include "filter/fragments/fragment_exchange.h"
 #include "filter/limits/usage_exchange.h"
@@ -28,7 +29,7 @@ struct FilterSoftStateQueues {
 };
 
 /// Stores the hints that a filter receives, exchanges flows with the other nodes before routers start or stop using
-/// it, and exchanges its usage of the limits on sessions' traffic.
+/// it, and exchanges its usage of the limits on sessions' traffic and the tokens of its budgets.
 class FilterSoftState final : public SoftStateHandler {
  public:
   explicit FilterSoftState(filter::SharedState& state) : state_(state) {}
@@ -67,6 +68,7 @@ class FilterSoftState final : public SoftStateHandler {
   Instant answer_time_ = Instant::min();
   soft_state::RouteAnnouncer announcer_;
   filter::UsageExchange usage_exchange_{state_.rate_meter, state_.site_limits};
+  filter::BudgetExchange budget_exchange_{state_};
   filter::FragmentExchange fragment_exchange_{state_.fragment_buffer};
   filter::ProbeReplyReceiver probe_reply_receiver_{state_};
   bool was_serving_ = false;

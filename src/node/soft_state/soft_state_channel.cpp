@@ -17,6 +17,8 @@ constexpr std::chrono::microseconds kIterationIntervalMin{500};
 /// worker. See journal/fixed-cost.md.
 constexpr std::chrono::microseconds kIntervalPerFilter{125};
 constexpr std::chrono::microseconds kBusyIntervalPerFilter{500};
+/// A filter's messages grow with the number of filters while its packets shrink, so beyond this it always paces them.
+constexpr size_t kUnpacedFilterCountMax = 16;
 constexpr std::chrono::milliseconds kSearchInterval{20};
 /// A filter offers to replace another only while it is this far from a stall of its own.
 constexpr std::chrono::milliseconds kStallMargin{80};
@@ -81,18 +83,22 @@ void SoftStateChannel::update_context(const WorkerState& state) {
     is_filter_ = node.role == Role::kFilter;
     local_site = node.site;
   }
-  const auto is_remote_tracker = [&](const NodeConfig& node) {
-    return state.lease.usable_trackers[node.id] && !node.site.empty() && node.site != local_site;
-  };
-  context_.remote_tracker_count =
-      local_site.empty() ? 0 : std::ranges::count_if(state.cluster->nodes, is_remote_tracker);
+  soft_state::NodeSet remote_nodes;
+  for (const NodeConfig& node : state.cluster->nodes) {
+    remote_nodes.set(node.id, !local_site.empty() && !node.site.empty() && node.site != local_site);
+  }
+  context_.remote_filters = remote_nodes & context_.other_filters;
+  context_.remote_tracker_count = (remote_nodes & state.lease.usable_trackers).count();
+  context_.is_ready_and_used =
+      state.lease.get_health(context_.now) == Health::kReady && state.lease.used_filters[local_id_];
   context_.used_filters = state.lease.used_filters;
   context_.usable_trackers = state.lease.usable_trackers;
   context_.filters_in_use = state.lease.filters_in_use;
   context_.usable_tracker_count = std::max<uint32_t>(state.lease.usable_trackers.count(), 1);
   router_count_ = state.lease.router_count;
   context_.is_serving = state.lease.is_serving;
-  context_.has_busy_worker = workers_.get_highest_load() != WorkerLoad::kLow;
+  context_.has_busy_worker =
+      workers_.get_highest_load() != WorkerLoad::kLow || context_.other_filters.count() > kUnpacedFilterCountMax;
 }
 
 void SoftStateChannel::deliver_messages() {

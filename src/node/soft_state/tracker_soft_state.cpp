@@ -60,10 +60,9 @@ void TrackerSoftState::send_probe_replies(const soft_state::Context& context) {
 }
 
 void TrackerSoftState::limit_sources(const soft_state::Context& context) {
-  for (TrackerHintQueues& queues : queues_) {
-    queues.source_notices.consume_all(
-        [&](const SourceNotice& notice) { source_limiter_.route_notice(notice, context); });
-  }
+  std::vector<SourceNotice> notices;
+  for (TrackerHintQueues& queues : queues_) queues.source_notices.pop(std::back_inserter(notices));
+  source_limiter_.route_notices(notices, context);
   source_limiter_.send_reports(context);
   source_block_count_.set(source_limiter_.get_block_count());
   refused_source_count_.set(source_limiter_.get_refused_source_count());

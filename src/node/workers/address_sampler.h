@@ -5,11 +5,12 @@
 namespace seawall {
 
 /// Where a node saw an inbound packet.
-enum class TrafficStage : uint32_t {
-  kReceived,   ///< At a filter, whatever its verdict.
-  kForwarded,  ///< Leaving a filter, in a flow that has outlasted its handshake. A scan of unused addresses has none.
-  kMirrored,   ///< At a tracker, from a mirror that is spread over the trackers.
-  kTapped,     ///< At a tracker, from a tap or in GRE. Another tracker may get a copy of the same packet.
+enum class TrafficStage : uint8_t {
+  kReceived,    ///< At a filter, whatever its verdict.
+  kForwarded,   ///< Leaving a filter, in a flow that has outlasted its handshake. A scan of unused addresses has none.
+  kMirrored,    ///< At a tracker, from a mirror that is spread over the trackers.
+  kTapped,      ///< At a tracker, from a tap or in GRE. Another tracker may get a copy of the same packet.
+  kUndiverted,  ///< In a mirror, for an address that is diverted on demand and is not now. Only PrefixTraffic sets it.
   kNone,
 };
 inline constexpr size_t kTrafficStageCount = static_cast<size_t>(TrafficStage::kNone);
@@ -17,12 +18,29 @@ inline constexpr size_t kTrafficStageCount = static_cast<size_t>(TrafficStage::k
 /// One worker's sample of packets, at a cost per second that does not grow with the traffic.
 class AddressSampler {
  public:
+  /// Stands for the protocol of a packet with a malformed transport header. IANA reserves the number.
+  static constexpr uint8_t kMalformedProtocol = 255;
+  static constexpr uint8_t kIcmpErrorFlag = 1;
+
   struct Sample {
     Address source;
     Address destination;
-    uint32_t packet_count = 0;  ///< The packets that the sample stands for.
-    TrafficStage stage = TrafficStage::kNone;
+    Instant time;
     uint64_t period = 0;  ///< Bounds the sampling error: the most packets that a sample like this one may stand for.
+    uint32_t packet_count = 0;  ///< The packets that the sample stands for.
+    uint32_t ip_length = 0;     ///< Of each of them.
+    uint16_t source_port = 0;
+    uint16_t destination_port = 0;
+    uint8_t protocol = 0;
+    uint8_t flags = 0;  ///< Those of TCP. For ICMP, kIcmpErrorFlag or 0.
+    Fragment fragment = Fragment::kNone;
+    TrafficStage stage = TrafficStage::kNone;
+
+    bool has_ports() const {
+      return (protocol == kProtocolTcp || protocol == kProtocolUdp) && fragment != Fragment::kLater;
+    }
+    /// Other packets come from the operator's own networks, whose traffic no router diverts.
+    bool is_from_internet(const rules::RuleSet& rules) const;
   };
   /// Holds over a second of samples.
   using Ring = attacks::OverwriteRing<Sample, 16'384>;
@@ -37,7 +55,7 @@ class AddressSampler {
     }
     for (; next_index_ < count; next_index_ += spacing_.get_gap()) {
       const auto [datagram, stage] = describe_packet(next_index_);
-      store_sample(datagram, stage);
+      store_sample(datagram, stage, now);
     }
     next_index_ -= count;
   }
@@ -46,7 +64,7 @@ class AddressSampler {
   const Ring& get_ring() const { return ring_; }
 
  private:
-  void store_sample(ByteView datagram, TrafficStage stage);
+  void store_sample(ByteView datagram, TrafficStage stage, Instant now);
 
   attacks::SampleSpacing spacing_{500};
   size_t next_index_ = 0;  ///< In the next batch.

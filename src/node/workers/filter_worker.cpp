@@ -54,6 +54,7 @@ void FilterWorker::process_datagrams(std::span<const Datagram> datagrams, const 
     return std::pair{datagrams[index].payload, TrafficStage::kReceived};
   });
   input_age_monitor_.begin_batch(view.now, datagrams.size());
+  if (datagrams.empty()) filter_.handle_empty_batch(context_);
   for (ObserverMode mode = view.observer_mode; !datagrams.empty();) {
     const std::span<const Datagram> run = input_age_monitor_.take_run(datagrams, *port_, view.rules, mode);
     context_.observer_mode = mode;
@@ -107,24 +108,29 @@ void FilterWorker::process_run(std::span<const Datagram> datagrams, const BatchV
   size_t batch_size = 0;
   const Endpoint* run_next_hop = nullptr;
   const Endpoint* accepted_source = nullptr;
-  for (const Datagram& datagram : datagrams) {
-    if (datagram.source != accepted_source) {
+  for (size_t index = 0; index < datagrams.size();) {
+    if (const Datagram& datagram = datagrams[index]; datagram.source != accepted_source) {
       const Endpoint* next_hop = find_next_hop(*view.cluster, datagram.source->address);
       if (next_hop == nullptr) {
         filter_.get_verdict_counters().add({filter::Reason::kUnlistedRouter}, 1, datagram.payload.size());
         for (const auto& sampler : samplers_)
           sampler->sample_unlisted_datagram(datagram.payload, context_, sampling_random_());
+        ++index;
         continue;
       }
       if (next_hop != run_next_hop && run_next_hop != nullptr && *next_hop != *run_next_hop) {
         deferred_datagrams_.push_back(datagram);
+        ++index;
         continue;
       }
       run_next_hop = next_hop;
       context_.next_hop = *next_hop;
       accepted_source = datagram.source;
     }
-    batch[batch_size++] = datagram.payload;
+    const size_t end_index = std::min(datagrams.size(), index + batch.size() - batch_size);
+    for (; index < end_index && datagrams[index].source == accepted_source; ++index) {
+      batch[batch_size++] = datagrams[index].payload;
+    }
     if (batch_size == batch.size())
       process_verdicts(filter_.classify_batch({batch.data(), std::exchange(batch_size, 0)}, context_), view);
   }

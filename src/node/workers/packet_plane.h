@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -57,6 +58,9 @@ class PacketPlane {
 
   /// Returns how many datagrams to the next hop could not be sent. Callable from any thread.
   virtual uint64_t count_send_failures() const { return 0; }
+
+  /// Returns the OutputMonitor::FailureFinder of a routed filter.
+  virtual std::function<std::string(const Endpoint&)> get_failure_finder() const { return {}; }
 
   /// Returns whether a worker has just shed unconfirmed traffic for lack of CPU time. Callable from any thread.
   virtual bool is_under_pressure(Instant /*now*/) const { return false; }

@@ -7,20 +7,32 @@ namespace {
 /// to withdraw the node loses nothing. Only queued packets take memory.
 constexpr size_t kBufferBytes = size_t{64} << 20U;
 
+std::optional<RoutedLinkOptions> make_routed_link_options(const ClusterConfig& cluster, const NodeConfig& node) {
+  if (!node.is_routed()) return std::nullopt;
+  RoutedLinkOptions options{node.input_interface,
+                            node.output_interface.empty() ? node.input_interface : node.output_interface};
+  for (const RouterConfig& router : cluster.routers) {
+    if (router.sends_to(node)) options.routers.push_back({router.address, cluster.get_next_hop(router)});
+  }
+  return options;
+}
+
 }  // namespace
 
 PortGroup open_packet_ports(const ClusterConfig& cluster, const NodeConfig& node) {
   const bool is_filter = node.role == Role::kFilter;
-  return PortGroup({.udp = {.local = node.packet_address,
-                            .offloads = cluster.use_offloads,
-                            .receive_interval = kWorkerReceiveInterval,
-                            .buffer_bytes = kBufferBytes},
-                    .port_count = node.worker_count,
-                    .xdp_interface = node.xdp_interface,
-                    // Loopback has no paths to spread flows over, and one source port lets them share kernel packets.
-                    .has_source_port_per_flow = is_filter && !node.packet_address.address.is_loopback(),
-                    .accepts_gre = !is_filter,
-                    .mirror_interface = node.mirror_interface});
+  return PortGroup(
+      {.udp = {.local = node.packet_address,
+               .offloads = cluster.use_offloads,
+               .receive_interval = kWorkerReceiveInterval,
+               .buffer_bytes = kBufferBytes},
+       .port_count = node.worker_count,
+       .xdp_interface = node.xdp_interface,
+       // Loopback has no paths to spread flows over, and one source port lets them share kernel packets.
+       .has_source_port_per_flow = is_filter && !node.is_routed() && !node.packet_address.address.is_loopback(),
+       .accepts_gre = !is_filter,
+       .mirror_interface = node.mirror_interface,
+       .routed_link = make_routed_link_options(cluster, node)});
 }
 
 void append_port_values(const PortGroupStatus& status, const NodeConfig& node, std::vector<NamedValue>& values) {
@@ -36,7 +48,8 @@ void append_port_values(const PortGroupStatus& status, const NodeConfig& node, s
         {"packet_path", "1 for the mode in which packets arrive", status.path == path, "mode", name, true});
   }
   for (const auto& [is_present, name] :
-       {std::pair{!node.xdp_interface.empty() && status.path == PacketPath::kSockets, "xdp_unbound"},
+       {std::pair{(!node.xdp_interface.empty() || node.is_routed()) && status.path == PacketPath::kSockets,
+                  "xdp_unbound"},
         {!node.mirror_interface.empty() && !status.has_tap, "mirror_interface_unbound"},
         {status.receive_buffer_bytes < kBufferBytes, "small_receive_buffer"}}) {
     values.push_back({"port_problem", "1 while the packet ports have this problem", is_present, "problem", name, true});

@@ -22,6 +22,9 @@ constexpr Duration kBusyReadInterval = 600us;
 constexpr Duration kRateSampleInterval = 50ms;
 /// Resending pauses from this backlog on, because a full queue would lose the packets of newer handshakes.
 constexpr Duration kResendBacklogAgeMax = 40ms;
+/// A busy worker with this backlog only samples the flows for the limits per source, for kSamplingDuration.
+constexpr Duration kSamplingBacklogAgeMin = 10ms;
+constexpr Duration kSamplingDuration = 500ms;
 constexpr Duration kStallDurationMin = 200ms;
 constexpr Duration kStallRecoveryDuration = 1s;
 /// Within one iteration, summaries are confirmed in batches of at least this size, so that their cache misses overlap.
@@ -59,6 +62,10 @@ TrackerWorker::TrackerWorker(const TrackerWorkerOptions& options, TrackerHintQue
           options.secrets.get_rotating_key(AuthenticationPurpose::kFlowSummary), summary_port_->get_local_endpoint(),
           [this](std::span<const ByteView> datagrams, const Endpoint& owner) { summary_port_->send(datagrams, owner); },
           counters_),
+      barrier_(read_clock().time_since_epoch().count(),
+               [this](tracker::BarrierMessage message, const Endpoint& peer) {
+                 transport_.send_barrier_message(message, peer, table_.get_clock().tick);
+               }),
       confirmer_(tracker::ConfirmerOptions::for_worker(options.max_sessions, options.worker_count,
                                                        options.secrets.derive_key(KeyPurpose::kLocalCache)),
                  options.table, options.address_index, counters_),
@@ -66,12 +73,14 @@ TrackerWorker::TrackerWorker(const TrackerWorkerOptions& options, TrackerHintQue
       request_limiter_(options.worker_count, options.secrets.derive_key(KeyPurpose::kLocalCache), counters_),
       hint_queues_(hint_queues) {
   mirror_port_->add_companion(*summary_port_);
+  transport_.set_barrier(barrier_);
   confirmer_.prefault_memory();
 }
 
 void TrackerWorker::run_until_stopped(WorkerHandle& handle) {
   previous_batch_time_ = read_clock();
   Duration timeout{};
+  Instant read_start;  // Precedes the reads of an iteration, which a stall may separate from its `view.now`.
   while (handle.is_running()) {
     // A read that the stall has interrupted may return nothing although input waits.
     const bool follows_stall = is_mirror_outdated_;
@@ -86,6 +95,8 @@ void TrackerWorker::run_until_stopped(WorkerHandle& handle) {
     if (!mirrored.empty()) record_mirror_delay(mirrored.front());
     input_age_monitor_.begin_batch(view.now, mirrored.size());
     observer_mode_ = view.observer_mode;
+    intake_.set_time(view.now);
+    barrier_.record_mirror_read(view.now);
     for (auto remaining = mirrored; !remaining.empty();) {
       process_mirror(input_age_monitor_.take_run(remaining, *mirror_port_, view.rules, observer_mode_), view, handle);
     }
@@ -94,7 +105,9 @@ void TrackerWorker::run_until_stopped(WorkerHandle& handle) {
     process_summaries(summaries, view);
     const Duration backlog_age = std::max(mirror_port_->get_backlog_age(), summary_port_->get_backlog_age());
     handle.report_backlog_age(backlog_age);
-    queue_expected_replies(confirmer_.take_requests(view.now - backlog_age), view.now);
+    if (is_busy_ && backlog_age >= kSamplingBacklogAgeMin) sampling_end_ = view.now + kSamplingDuration;
+    confirmer_.set_backlog(view.now < sampling_end_);
+    queue_owned_requests(read_start - backlog_age, view);
     is_mirror_outdated_ &= (!mirrored.empty() || !follows_stall) && view.now < late_until_;
     are_summaries_outdated_ &= !summaries.empty() && view.now < late_until_;
     discard_outdated_output(view.now, read_clock(), view);
@@ -105,11 +118,16 @@ void TrackerWorker::run_until_stopped(WorkerHandle& handle) {
       if (backlog_age < kResendBacklogAgeMax) resend_summaries(view);
       flush_summaries(read_clock());
     }
+    if (!flush_deadline_) {
+      const Duration mirror_age = mirror_port_->get_backlog_age();
+      barrier_.send_replies(mirror_age == 0ns ? view.now : read_start - mirror_age);
+    }
     run_transport_timers(view);
     if (!flush_deadline_ && router_.is_resending()) flush_deadline_ = view.now + kFlushDelay;
     submit_confirmations(handle);
     publish_counters();
     sample_summary_rate(view.now);
+    read_start = view.now;
     if (is_busy_ && backlog_age == 0ns)
       std::this_thread::sleep_for(std::min(view.now + kBusyReadInterval - read_clock(), kBusyReadInterval));
 
@@ -119,6 +137,7 @@ void TrackerWorker::run_until_stopped(WorkerHandle& handle) {
     if (const auto request_time = confirmer_.find_next_request_time()) {
       timeout = std::clamp<Duration>(*request_time - view.now, 0ns, std::max<Duration>(timeout, 0ns));
     }
+    if (barrier_.needs_mirror_read()) timeout = 0ns;
   }
   flush_summaries(read_clock());
 }
@@ -156,6 +175,7 @@ void TrackerWorker::apply_view(const BatchView& view) {
   usable_trackers_ = view.usable_trackers;
   transport_.set_cluster(*view.cluster);
   router_.set_trackers(*view.cluster, usable_trackers_, view.now);
+  barrier_.set_peers(router_.get_peers());
 }
 
 void TrackerWorker::discard_outdated_output(Instant stall_start, Instant now, const BatchView& view) {
@@ -206,6 +226,7 @@ void TrackerWorker::process_payloads(std::span<const ByteView> payloads, const B
     if (!is_mirror_outdated_ && hint_queues_.probe_replies.push(reply)) hint_queues_.wakeup.notify();
   });
   queue_source_notices(intake_.get_source_notices());
+  for (const SessionKey& key : intake_.get_fragment_senders()) fragment_senders_.record_session(key);
   if (!restored.empty()) route_summaries(restored, view);
   if (summaries.empty()) return;
   if (!flush_deadline_) flush_deadline_ = view.now + (is_busy_ ? kBusyFlushDelay : kFlushDelay);
@@ -237,6 +258,16 @@ void TrackerWorker::queue_expected_replies(std::span<const SessionKey> requests,
   if (hints.empty()) return;
   counters_[Counter::kHintsDropped] += hints.size() - hint_queues_.expected_replies.push(hints.data(), hints.size());
   hint_queues_.wakeup.notify();
+}
+
+void TrackerWorker::queue_owned_requests(Instant read_time, const BatchView& view) {
+  const Instant now = view.now;
+  const std::span<const SessionKey> taken =
+      confirmer_.take_requests(read_time, view.is_cluster_mixed ? nullptr : &barrier_);
+  barrier_.send_requests(now);
+  std::vector<SessionKey> requests(taken.begin(), taken.end());
+  std::erase_if(requests, [&](const SessionKey& key) { return router_.is_previous_owner(key, now); });
+  queue_expected_replies(requests, now);
 }
 
 void TrackerWorker::process_summaries(std::span<const Datagram> datagrams, const BatchView& view) {

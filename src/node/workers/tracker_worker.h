@@ -7,6 +7,7 @@
 #include <mutex>
 #include <vector>
 
+#include "attacks/join_counter.h"
 #include "io/datagram/datagram_port.h"
 #include "node/soft_state/tracker_soft_state.h"
 #include "node/workers/address_sampler.h"
@@ -49,6 +50,7 @@ class TrackerWorker {
   /// Counts the scans that have yet to queue their companion sessions. Meanwhile the worker confirms no further one.
   void add_pending_scans(int count) { pending_scan_count_ += count; }
   const AddressSampler& get_mirror_sampler() const { return mirror_sampler_; }
+  const attacks::JoinCounter& get_fragment_senders() const { return fragment_senders_; }
   uint64_t get_counter(tracker::Counter counter) const;
   uint64_t get_received_count() const { return received_count_.load(std::memory_order_relaxed); }
   uint64_t read_summary_drop_count() const { return summary_port_->read_drop_count(); }
@@ -69,6 +71,8 @@ class TrackerWorker {
   void route_summaries(std::span<const tracker::FlowSummary> summaries, const BatchView& view);
   void queue_source_notices(const tracker::SourceNoticeCollector& collector);
   void queue_expected_replies(std::span<const SessionKey> requests, Instant now);
+  /// Queues the hints of the flows that the InitiatorDetector has found. See there for `read_time`.
+  void queue_owned_requests(Instant read_time, const BatchView& view);
   void shed_owned_summaries(size_t first_index, const rules::RuleSet& rules);
   /// Consumes the first `count_max` of `owned_summaries_`.
   void confirm_flows(const BatchView& view, bool is_late, size_t count_max = SIZE_MAX);
@@ -83,11 +87,13 @@ class TrackerWorker {
   std::unique_ptr<DatagramPort> summary_port_;
   InputAgeMonitor input_age_monitor_;
   AddressSampler mirror_sampler_;
-  ObserverMode observer_mode_;  ///< For the datagrams of the current process_mirror call.
+  attacks::JoinCounter fragment_senders_;  ///< Only its ring of keys is used.
+  ObserverMode observer_mode_;             ///< For the datagrams of the current process_mirror call.
   tracker::Counters counters_;
   tracker::MirrorIntake intake_;
   tracker::SummaryRouter router_;
   tracker::SummaryTransport transport_;
+  tracker::SummaryBarrier barrier_;
   tracker::Confirmer confirmer_;
   tracker::SummaryShedder shedder_;
   tracker::RequestLimiter request_limiter_;
@@ -110,6 +116,7 @@ class TrackerWorker {
   Instant rate_sample_time_;
   uint64_t sampled_summary_count_ = 0;
   bool is_busy_ = false;
+  Instant sampling_end_;
   bool has_served_ = false;
 
   std::vector<tracker::FlowSummary> owned_summaries_;  ///< Empty between iterations.

@@ -51,6 +51,8 @@ struct BatchView {
   std::bitset<kNodeCountMax> usable_trackers;
   /// The trackers that summaries may currently not reach, by node id.
   std::bitset<kNodeCountMax> silent_trackers;
+  /// Some node has the previous wire version, whose trackers answer no SummaryBarrier.
+  bool is_cluster_mixed = false;
   /// The current nodes, which can differ from the cluster file's. Valid until the next begin_batch().
   const ClusterConfig* cluster = nullptr;
   /// Changes whenever `*cluster` does.

@@ -74,6 +74,7 @@ class WorkerPool::Worker final : public WorkerHandle {
              .has_quorum = state.lease.has_tracker_quorum,
              .usable_trackers = state.lease.usable_trackers,
              .silent_trackers = state.lease.silent_trackers,
+             .is_cluster_mixed = state.lease.is_cluster_mixed,
              .cluster = state.cluster.get(),
              .cluster_generation = state.cluster_generation,
              .local_bypass = pool_.is_bypassed_.load(std::memory_order_relaxed),

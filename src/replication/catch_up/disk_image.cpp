@@ -95,6 +95,7 @@ void ImageWriter::write_image() {
 void ImageWriter::advance_images() {
   append_log(committed_);
   append_log(growing_);
+  sync_longer_timeouts();
   if (growing_) return append_partitions();
   const bool may_start = !is_paced_ || clock_.has_elapsed(failure_time_, kProgressTimeout);
   if (may_start && (!committed_ || (is_paced_ && is_rewrite_due()))) start_image();
@@ -132,6 +133,17 @@ void ImageWriter::append_log(std::optional<Image>& image) {
     image->log_bytes += entry->message->size();
     ++image->written_index;
   }
+}
+
+/// Once a later rule set is on disk, only the log has the longer timeout that packets were promised meanwhile.
+void ImageWriter::sync_longer_timeouts() {
+  if (!committed_ || committed_->written_index != store_.get_applied().index) return;
+  bool is_longer = false;
+  for (size_t index = 0; index < kTimeoutClassCount; ++index) {
+    const int32_t ticks = store_.get_state().timeouts.at(index).ticks;
+    is_longer |= ticks > std::exchange(written_timeouts_.at(index), ticks);
+  }
+  if (is_longer) environment_.sync_images();
 }
 
 void ImageWriter::start_image() {

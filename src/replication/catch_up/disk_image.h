@@ -33,6 +33,7 @@ class ImageWriter {
   void close_image(std::optional<Image>& image);
   void append_log(std::optional<Image>& image);
   [[nodiscard]] bool is_rewrite_due() const;
+  void sync_longer_timeouts();
   void start_image();
   void advance_images();
   [[nodiscard]] bool does_other_voter_lack_image() const;
@@ -54,6 +55,7 @@ class ImageWriter {
   std::optional<Image> committed_;
   std::optional<Image> growing_;
   ImageId last_id_ = 0;
+  TimeoutTicks written_timeouts_{};
   uint64_t generation_ = 0;
   Instant failure_time_ = kNever;
   Instant partition_time_ = kNever;

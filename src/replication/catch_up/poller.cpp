@@ -13,6 +13,9 @@ static_assert(kDonorSearchInterval < kPeerTimeout);
 /// Trackers without a vote poll each other only to test the links that their flow summaries take.
 constexpr Duration kLinkTestInterval = 2 * kPollInterval;
 constexpr uint64_t kEarlyPollChangeCountMin = 1024;
+/// A filter that has applied this many changes polls after kFastPollInterval. See journal/burst-of-joins.md.
+constexpr uint64_t kFastPollChangeCountMin = 5000;
+constexpr Duration kFastPollInterval = kPollInterval * 2 / 5;
 
 std::optional<std::vector<uint64_t>> omit_if_empty(const std::vector<uint64_t>& set_ids) {
   if (set_ids.empty()) return {};
@@ -59,8 +62,11 @@ void Poller::send_polls() {
   is_poll_due_ |= std::exchange(applied_view_, store_.get_applied().view) != store_.get_applied().view;
   // The primary's LogWindow grows with each poll of the filters, so they poll early while the rate of changes rises.
   const uint64_t change_count = counters_.changes_applied - polled_change_count_;
-  is_poll_due_ |= peers_.is_filter(peers_.get_local_id()) &&
-                  change_count >= std::max(kEarlyPollChangeCountMin, interval_change_count_ * 5 / 4);
+  const bool is_rate_rising = change_count >= std::max(kEarlyPollChangeCountMin, interval_change_count_ * 5 / 4);
+  // The wait for a poll counts as the filter's delay, and at a high rate their sum would make the log seem congested.
+  const bool is_rate_high =
+      change_count >= kFastPollChangeCountMin && clock_.has_elapsed(poll_time_, kFastPollInterval);
+  is_poll_due_ |= peers_.is_filter(peers_.get_local_id()) && (is_rate_rising || is_rate_high);
   if (!clock_.poll_timer(poll_time_, is_poll_due_ ? kBatchIntervalMin : kPollInterval)) return;
   is_poll_due_ = false;
   polled_change_count_ = counters_.changes_applied;

@@ -97,6 +97,7 @@ void Subscriber::handle_reply(NodeId source, const Reply& reply) {
     // A transfer that has begun is useless without the stream that accompanies it, from its donor or a substitute.
     if (!loader_.get_donor() || loader_.get_fraction()) start_snapshot(source);
   } else if (reply.stream->sent_index > std::max(applied.index, stream->second.prepared_index)) {
+    selector_.record_gap(source);
     restart_stream(source);
   }
 }

@@ -23,6 +23,12 @@ bool UpstreamSelector::is_usable(NodeId node) const {
   return node != peers_.get_local_id() && peers_.can_fetch_from(node) && summary.is_verified && !is_below_fence;
 }
 
+/// Filters prefer trackers, so a tracker that kept streaming from a filter would form a cycle, which no batch enters.
+bool UpstreamSelector::is_temporary_upstream(NodeId node) const {
+  return peers_.get_peer(node).summary.is_draining ||
+         (peers_.is_filter(node) && !peers_.is_filter(peers_.get_local_id()) && view_.has_witnesses());
+}
+
 std::optional<NodeId> UpstreamSelector::find_most_advanced() const {
   const SiteMap& sites = peers_.get_sites();
   const auto get_rank = [&](NodeId node) {
@@ -32,7 +38,9 @@ std::optional<NodeId> UpstreamSelector::find_most_advanced() const {
                             peer.summary.applied > store_.get_applied();
     const bool has_target_locally =
         sites.has_several_sites() && sites.is_local(node) && target_.is_set() && peer.summary.applied >= target_;
-    return std::tuple(can_stream, has_target_locally, peer.summary.applied, sites.is_local(node),
+    const auto gap = gap_times_.find(node);
+    const bool is_lossy = gap != gap_times_.end() && clock_.is_recent(gap->second, kStallTimeout);
+    return std::tuple(can_stream, !is_lossy, has_target_locally, peer.summary.applied, sites.is_local(node),
                       !peers_.is_filter(node), peer.summary_time);
   };
   std::optional<NodeId> best;
@@ -91,7 +99,9 @@ bool UpstreamSelector::is_lagging() {
     applied_at_target_time_ = applied;
     // Without a primary, no batch is on its way to an upstream that is not ahead itself.
     const bool is_upstream_behind = upstream_ && peers_.get_peer(*upstream_).summary.applied <= applied;
-    if (is_upstream_behind && peers_.is_filter(peers_.get_local_id()) && !view_.find_primary()) return true;
+    const std::optional<NodeId> primary = view_.find_primary();
+    const bool hears_primary = primary && peers_.is_reachable(*primary);
+    if (is_upstream_behind && peers_.is_filter(peers_.get_local_id()) && !hears_primary) return true;
   }
   return clock_.poll_timer(target_time_, kCurrentLease / 4 * (1U << failed_switch_count_));
 }
@@ -110,7 +120,7 @@ std::optional<NodeId> UpstreamSelector::select_upstream() {
     failed_switch_count_ = is_slow ? std::min(failed_switch_count_ + 1, kDelayDoublingCountMax) : 0;
     target_ = {};
   } else if (has_failed || clock_.has_elapsed(switch_time_, kStallTimeout) ||
-             (peers_.get_peer(*upstream_).summary.is_draining && clock_.has_elapsed(switch_time_, kPeerTimeout))) {
+             (is_temporary_upstream(*upstream_) && clock_.has_elapsed(switch_time_, kPeerTimeout))) {
     if (is_backup) {
       switch_to(std::nullopt);
     } else if (const std::optional<NodeId> preferred = find_preferred()) {

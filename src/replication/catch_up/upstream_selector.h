@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "replication/core/core.h"
@@ -14,6 +15,8 @@ class UpstreamSelector {
 
   /// Returns the node to stream from. A backup that keeps up through the primary needs none.
   std::optional<NodeId> select_upstream();
+  /// Records that `node` has sent a batch which did not arrive. Any other node that is ahead is then a better upstream.
+  void record_gap(NodeId node) { gap_times_[node] = clock_.get_now(); }
   /// Makes a voter that is ahead of this node the upstream. Returns false if none is usable.
   bool try_switch_to_voter();
   /// Returns the best reachable donor, which is `avoided` only if no other has as new a view.
@@ -24,6 +27,7 @@ class UpstreamSelector {
 
  private:
   [[nodiscard]] bool is_usable(NodeId node) const;
+  [[nodiscard]] bool is_temporary_upstream(NodeId node) const;
   [[nodiscard]] std::optional<NodeId> find_most_advanced() const;
   [[nodiscard]] std::optional<NodeId> find_preferred() const;
   /// Returns true once this node has stayed behind a peer's version for the switch delay, a quarter of its lease.
@@ -38,6 +42,7 @@ class UpstreamSelector {
   std::optional<NodeId> upstream_;
   Instant switch_time_ = kNever;
   Instant check_time_ = kNever;
+  std::map<NodeId, Instant> gap_times_;
   Version target_;
   Instant target_time_ = kNever;
   Version applied_at_target_time_;

@@ -158,6 +158,12 @@ void PeerTable::record_summary(NodeId source, const Summary& summary) {
   if (summary.routing.value_or(Routing{}).ready_routers != 0) peer.routed_time = clock_.get_now();
 }
 
+bool PeerTable::has_timely_polls(NodeId node) const {
+  const Peer& peer = get_peer(node);
+  return clock_.is_recent(peer.report_time, kCurrentLease) &&
+         peer.report_time >= peer.polling_since + kCurrentLease + kPollInterval;
+}
+
 void PeerTable::record_poll(NodeId source, const Poll& poll) {
   Peer& peer = peers_.at(source);
   peer.report = poll.report;

@@ -56,6 +56,8 @@ class PeerTable {
   [[nodiscard]] bool is_reachable(NodeId node) const {
     return clock_.is_recent(get_peer(node).summary_time, kPeerTimeout);
   }
+  /// Returns false for the first polls after a silence. They may be delayed ones, which claim a lease that has ended.
+  [[nodiscard]] bool has_timely_polls(NodeId node) const;
   /// Returns true if the links to and from `node` both work, and without a long delay.
   [[nodiscard]] bool is_answering(NodeId node) const {
     return is_reachable(node) &&

@@ -16,6 +16,7 @@ bool CatchUpGate::has_reached(const Target& target) const {
 
 void CatchUpGate::handle_reply(NodeId source, const Reply& reply) {
   const Summary& summary = reply.summary;
+  update_input_lateness(source, summary);
   const Target target{clock_.get_now(), summary.last_insert.value_or(summary.applied),
                       summary.find_running_rules().version};
   if (!summary.is_verified || has_reached(target)) {
@@ -27,6 +28,25 @@ void CatchUpGate::handle_reply(NodeId source, const Reply& reply) {
   targets.push_back(target);
   // Of the targets that are past every deadline, the newest implies the others.
   while (targets.size() > 1 && clock_.has_elapsed(targets[1].time, kRuleSwapGrace)) targets.pop_front();
+}
+
+bool CatchUpGate::names_other_ready_filter(NodeId node) const {
+  const SiteHealth& site = peers_.get_peer(node).site;
+  NodeSet filters = site.routed_nodes.value_or(NodeSet()) & site.used_filters.value_or(NodeSet());
+  return filters.reset(peers_.get_local_id()).any();
+}
+
+/// A reply that queues behind the stream names only batches that have arrived before it, so no target shows the lag.
+void CatchUpGate::update_input_lateness(NodeId source, const Summary& summary) {
+  const Version last_insert = summary.last_insert.value_or(Version{});
+  const bool has_new_insert = std::exchange(last_inserts_[source], last_insert) < last_insert;
+  if (peers_.is_answering(source)) {
+    late_since_ = Instant::max();
+    is_input_late_ = false;
+  } else if (has_new_insert && names_other_ready_filter(source)) {
+    late_since_ = std::min(late_since_, clock_.get_now());
+    is_input_late_ = clock_.has_elapsed(late_since_, kResponseTimeout);
+  }
 }
 
 NodeSet CatchUpGate::find_peers_ahead() const {
@@ -91,6 +111,10 @@ bool CatchUpGate::must_withdraw() const {
   };
   return std::ranges::any_of(targets_, [&](const auto& item) {
     const auto& [node, targets] = item;
+    // Overloaded filters answer each other too late to count as replacements, but a voter names those that are ready.
+    const bool is_far_behind = store_.is_verified() && !has_sessions(targets.front()) &&
+                               targets.back().time - targets.front().time >= kResponseTimeout;
+    if (is_far_behind && peers_.is_answering(node) && names_other_ready_filter(node)) return true;
     return is_replacement(node) && std::ranges::any_of(targets, is_overdue);
   });
 }
@@ -149,7 +173,7 @@ void CatchUpGate::update_gate() {
   const bool has_better_holder = clock_.has_elapsed(no_superset_time_, kPeerTimeout) && find_better_holders().any();
   has_withdrawn_for_holder_ =
       local_.unfetched_holders.any() && (has_withdrawn_for_holder_ || (has_better_holder && !is_unused()));
-  const bool is_behind = find_peers_ahead().any();
+  const bool is_behind = is_input_late_ || find_peers_ahead().any();
   is_last_filter_ = has_polled && is_behind && has_waited && has_unserved_router();
   if (has_polled && (!is_behind || is_last_filter_)) {
     is_open_ = true;

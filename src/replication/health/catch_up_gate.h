@@ -27,8 +27,11 @@ class CatchUpGate {
 
   [[nodiscard]] bool is_open() const { return is_open_; }
   /// Returns true while a filter that has been in use stays out because it is behind, or has returned
-  /// only because it knows of no other.
-  [[nodiscard]] bool is_displaced() const { return open_time_ != kNever && (!is_open_ || is_last_filter_); }
+  /// only because it knows of no other. Also while its input is late: the filter that a late reply names may have died
+  /// since, so only a router's answer lets this one withdraw.
+  [[nodiscard]] bool is_displaced() const {
+    return open_time_ != kNever && (!is_open_ || is_last_filter_ || is_input_late_);
+  }
   /// Returns an instant at which no reachable peer had a session or a rule set that this node lacks, or at which no
   /// filter could replace it.
   [[nodiscard]] Instant get_caught_up_time() const { return caught_up_time_; }
@@ -46,6 +49,9 @@ class CatchUpGate {
 
   [[nodiscard]] bool has_sessions(const Target& target) const;
   [[nodiscard]] bool has_reached(const Target& target) const;
+  /// Returns true if the last reply of `node`, which only a voter's can, names another filter as ready and routed.
+  [[nodiscard]] bool names_other_ready_filter(NodeId node) const;
+  void update_input_lateness(NodeId source, const Summary& summary);
   [[nodiscard]] bool is_serving_filter(NodeId node) const;
   /// Returns true if `node` is a serving filter that can take the traffic of every router of this one.
   [[nodiscard]] bool is_replacement(NodeId node) const;
@@ -66,6 +72,11 @@ class CatchUpGate {
   std::map<NodeId, std::deque<Target>> targets_;
   /// When this node last reached a target of each peer.
   std::map<NodeId, Instant> reached_times_;
+  std::map<NodeId, Version> last_inserts_;  ///< Of each peer's last reply.
+  /// The first reply since the last timely one that named both a new session and another ready filter.
+  Instant late_since_ = Instant::max();
+  /// Such late replies have spanned kResponseTimeout. The node then counts as behind until a reply is timely.
+  bool is_input_late_ = false;
   Instant caught_up_time_ = kNever;
   bool is_open_ = false;
   Instant open_time_ = kNever;  ///< When the gate was last open.

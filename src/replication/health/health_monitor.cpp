@@ -239,6 +239,7 @@ void HealthMonitor::update_site(Lease& lease) {
   if (!source) site_.drained_filters.reset();  // They may have returned since.
   lease.usable_trackers = site_.usable_trackers;
   if (peers_.is_filter(peers_.get_local_id())) return;
+  lease.is_cluster_mixed = peers_.find_cluster_wire_version() < kWireFormatVersion;
   // A tracker that is cut off from the primary stays in the mirror until it is lost. The primary then excludes both
   // of them, and this arrives at the same owners without its reply.
   const NodeSet connected_trackers = update_tracker_links();

@@ -93,8 +93,7 @@ void WithdrawalBackoff::update_backoff(const Peer* voter, bool is_eligible) {
   if (voter != nullptr && !are_sufficient(cause_ == Cause::kSlow ? routed_nodes_ : stable_nodes, voter->site)) {
     --withdrawal_count_;
     cause_ = Cause::kNone;
-  } else if (is_eligible && clock_.has_elapsed(unhealthy_time_, compute_duration()) &&
-             clock_.has_elapsed(overflow_time_, kPollInterval)) {
+  } else if (is_eligible && clock_.has_elapsed(unhealthy_time_, compute_duration()) && !has_backlog()) {
     cause_ = Cause::kNone;
   }
 }

@@ -106,6 +106,8 @@ class Environment {
   virtual void append_to_image(ImageId image, SharedBytes record) = 0;
   /// Once the records so far are durable, makes `image` the one that the next start reads, and deletes older ones.
   virtual void commit_image(ImageId image) = 0;
+  /// Syncs the records so far without waiting for the next second.
+  virtual void sync_images() {}
   /// No more records follow. Delete the image unless it was committed.
   virtual void close_image(ImageId image) = 0;
   /// Logs and counts a gap in the image that no I/O error has caused.

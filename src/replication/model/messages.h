@@ -306,6 +306,7 @@ struct RuleChunkRequest {
   RuleSetId id;
   uint64_t offset = 0;
   uint64_t size = 0;
+  Version3Field<RuleSetId> base;  ///< A set that the sender has. The reply may be a delta against it.
 };
 
 struct RuleChunk {
@@ -316,6 +317,7 @@ struct RuleChunk {
   ByteView content;
   bool is_absent = false;
   std::optional<ByteView> change_log;  ///< With the last chunk.
+  Version3Field<RuleSetId> base;       ///< If it is set, `content` is a delta that makes the whole set from this one.
 };
 
 // ---- Requests, which any node forwards to the primary ----

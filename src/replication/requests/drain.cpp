@@ -21,7 +21,7 @@ void Drain::start(RequestId request, bool is_forced, bool is_stop) {
     set_stopping(is_stop);
     return begin_draining(request);
   }
-  client_.start(request::Drain{peers_.get_local_id(), is_stop}, 2 * kReplacementTimeout,
+  client_.start(request::Drain{peers_.get_local_id(), is_stop}, kDrainRequestTimeout,
                 [this, request, is_stop, cancel_count = cancel_count_](const RequestResult& result) {
                   if (result.outcome == RequestOutcome::kRefused) set_stopping(false);
                   if (result.outcome != RequestOutcome::kSucceeded) {

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kAbandonedJobTimeout = std::chrono::milliseconds(500);
 constexpr Duration kResultRetention = std::chrono::seconds(5);
+/// A node has given up its request to drain by then, even if its clock rate is 90% and ours is 200%.
+constexpr Duration kGrantTimeout = kDrainRequestTimeout * 9 / 4;
 
 }  // namespace
 
@@ -23,7 +25,7 @@ RequestServer::RequestServer(Core& core, RuleCoordinator& rules)
 void RequestServer::handle_request(NodeId source, const Request& request) {
   const auto job = std::ranges::find(jobs_, request.token, [](const Job& known) { return known.request.token; });
   if (job == jobs_.end()) return jobs_.push_back({source, request, clock_.get_now(), clock_.get_now()});
-  // Later decisions may have counted on a node whose grant has lapsed, so that grant is decided again.
+  // A node that the grant counted on may have failed meanwhile, so a delayed repetition is decided again.
   if (std::holds_alternative<request::Drain>(request.operation) && job->result &&
       job->result->outcome == RequestOutcome::kSucceeded && clock_.has_elapsed(job->activity_time, kPeerTimeout)) {
     job->result.reset();
@@ -36,6 +38,7 @@ void RequestServer::decide(std::vector<Record>& records) {
   std::erase_if(jobs_, [this](const Job& job) {
     return clock_.has_elapsed(job.activity_time, job.result ? kResultRetention : kAbandonedJobTimeout);
   });
+  std::erase_if(grants_, [this](const auto& item) { return has_grant_ended(item.first, item.second); });
   for (Job& job : jobs_) {
     if (job.result) continue;
     job.result = evaluate(job, records);
@@ -78,7 +81,18 @@ std::optional<RequestResult> RequestServer::evaluate_drain(const Job& job) {
   const std::optional<StopRefusal> refusal = check_drain(peers_, job.source, is_stop, stopping_nodes);
   const bool must_wait = refusal || has_only_new_replacements(peers_, job.source, stopping_nodes);
   if (must_wait && !clock_.poll_timer(job.start_time, kReplacementTimeout)) return std::nullopt;
-  return refusal ? RequestResult{RequestOutcome::kRefused, refusal->message} : RequestResult{};
+  if (refusal) return RequestResult{RequestOutcome::kRefused, refusal->message};
+  Grant& grant = grants_[job.source];
+  grant = {peers_.get_peer(job.source).summary.incarnation, is_stop || grant.is_stop, clock_.get_now()};
+  return RequestResult{};
+}
+
+bool RequestServer::has_grant_ended(NodeId node, const Grant& grant) const {
+  const Peer& peer = peers_.get_peer(node);
+  if (peer.summary.incarnation != grant.incarnation) return true;
+  const bool is_reported = grant.is_stop ? peer.summary.stop_kind.has_value() : peer.summary.is_draining;
+  // The first polls after a stall are old ones, so only a period without silence counts.
+  return peer.report_time > std::max(grant.time, peer.polling_since) + (is_reported ? Duration{} : kGrantTimeout);
 }
 
 std::optional<RequestResult> RequestServer::evaluate_abandonment(const Job& job, const NodeSet& nodes,
@@ -111,12 +125,7 @@ NodeSet RequestServer::find_stopping_nodes() const {
   // A node that follows this view takes no grant of an earlier one. Any other node may have got one since its summary.
   for (const RosterEntry& node : peers_.get_roster().nodes)
     nodes.set(node.id, peers_.get_peer(node.id).summary.fence < view_.get_fence());
-  for (const Job& job : jobs_) {
-    if (std::holds_alternative<request::Drain>(job.request.operation) && job.result &&
-        job.result->outcome == RequestOutcome::kSucceeded && clock_.is_recent(job.activity_time, kPeerTimeout)) {
-      nodes.set(job.source);
-    }
-  }
+  for (const auto& [node, grant] : grants_) nodes.set(node);
   return nodes;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -28,7 +29,16 @@ class RequestServer {
     RuleCoordinator::PushProgress push_progress;
   };
 
+  /// A drain or stop that was granted, and that the node's summary does not show yet.
+  struct Grant {
+    uint64_t incarnation = 0;
+    bool is_stop = false;
+    Instant time;
+  };
+
   std::optional<RequestResult> evaluate_drain(const Job& job);
+  /// Returns true once `node` has reported the granted state, or can no longer act on `grant`. Silence ends no grant.
+  [[nodiscard]] bool has_grant_ended(NodeId node, const Grant& grant) const;
   std::optional<RequestResult> evaluate_abandonment(const Job& job, const NodeSet& nodes, std::vector<Record>& records);
   /// Makes a change of the rules wait for the nodes that a recovery misses, and fails it after kProgressTimeout.
   std::optional<RequestResult> defer_rule_change(const Job& job);
@@ -43,6 +53,7 @@ class RequestServer {
   Outbox& outbox_;
   RuleCoordinator& rules_;
   std::vector<Job> jobs_;
+  std::map<NodeId, Grant> grants_;
 };
 
 }  // namespace seawall::replication

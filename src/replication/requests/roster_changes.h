@@ -17,6 +17,8 @@ std::optional<std::string> remove_from_roster(const PeerTable& peers, NodeId nod
 /// A drain waits this long for enough other nodes to be ready and routed. A router whose BFD session is down may take a
 /// second to restore it.
 inline constexpr Duration kReplacementTimeout = std::chrono::seconds(2);
+/// A node waits this long for the decision on its drain.
+inline constexpr Duration kDrainRequestTimeout = 2 * kReplacementTimeout;
 /// Applies check_stop to the peers' summaries. `stopping_nodes` were allowed to stop, though they may not say so yet.
 std::optional<StopRefusal> check_drain(const PeerTable& peers, NodeId node, bool is_stop,
                                        const NodeSet& stopping_nodes);

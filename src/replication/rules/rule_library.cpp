@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "replication/rules/content_delta.h"
+
 namespace seawall::replication {
 namespace {
 
@@ -104,6 +106,33 @@ const RuleSet* RuleLibrary::find_content(const RuleSetId& id) const {
   return substitute;
 }
 
+const Bytes* RuleLibrary::find_base(const RuleSetId& id) const {
+  for (const auto& [held_id, slot] : slots_) {
+    if (slot.entry.rule_set.content && held_id.has_same_content(id)) return slot.entry.rule_set.content.get();
+  }
+  return nullptr;
+}
+
+std::optional<RuleSetId> RuleLibrary::choose_base(const RuleSetId& id) const {
+  std::optional<RuleSetId> base_id;
+  if (id.content_size <= options_.chunk_bytes) return base_id;
+  for (const auto& [held_id, slot] : slots_) {
+    if (slot.entry.rule_set.content && held_id.version != 0 && held_id.version < id.version) base_id = held_id;
+  }
+  return base_id;
+}
+
+const Bytes* RuleLibrary::find_delta(const RuleSetId& base_id, const RuleSet& rule_set) {
+  if (!cached_delta_.base_id.has_same_content(base_id) || !cached_delta_.id.has_same_content(rule_set.id)) {
+    const Bytes* base = find_base(base_id);
+    if (base == nullptr) return nullptr;
+    const size_t size_max =
+        std::min({rule_set.content->size() / 2, kWindowChunkCount * options_.chunk_bytes, kMessageSizeMax / 2});
+    cached_delta_ = {base_id, rule_set.id, compute_delta(*base, *rule_set.content, size_max)};
+  }
+  return cached_delta_.delta ? &*cached_delta_.delta : nullptr;
+}
+
 std::optional<NodeId> RuleLibrary::choose_source(const RuleSetId& id, unsigned attempt_count) const {
   std::vector<NodeId> holders;
   for (const RosterEntry& node : peers_.get_roster().nodes) {
@@ -122,6 +151,13 @@ void RuleLibrary::request_chunks(const RuleSetId& id, Slot& slot) {
   slot.request_time = clock_.get_now();
   if (!slot.source) return;
   const uint64_t chunk_bytes = options_.chunk_bytes;
+  if (slot.requested_size == 0 && !slot.has_received_delta) {
+    if (const std::optional<RuleSetId> base_id = choose_base(id)) {
+      // Without a delta, the reply is the first chunk.
+      slot.requested_size = chunk_bytes;
+      return outbox_.send(*slot.source, RuleChunkRequest{id, 0, chunk_bytes, {*base_id}}, Channel::kBulk);
+    }
+  }
   // An empty set still needs one chunk, which carries the author.
   const uint64_t end =
       std::min(std::max<uint64_t>(id.content_size, 1), slot.received.size() + kWindowChunkCount * chunk_bytes);
@@ -137,7 +173,11 @@ void RuleLibrary::handle_request(NodeId source, const RuleChunkRequest& request)
     const ByteView rest = ByteView(*held->content).subspan(request.offset);
     const size_t size = std::min({rest.size(), request.size, kMessageSizeMax / 2});
     chunk = {request.id, request.offset, held->author, held->push_time, rest.first(size)};
-    if (size == rest.size() && held->change_log) chunk.change_log = held->get_change_log();
+    if (const Bytes* delta = request.base && request.offset == 0 ? find_delta(*request.base, *held) : nullptr) {
+      chunk.content = *delta;
+      chunk.base = request.base;
+    }
+    if ((size == rest.size() || chunk.base) && held->change_log) chunk.change_log = held->get_change_log();
   }
   outbox_.send(source, chunk, Channel::kBulk);
 }
@@ -149,8 +189,15 @@ void RuleLibrary::handle_chunk(const RuleChunk& chunk) {
   Slot& slot = position->second;
   if (slot.entry.rule_set.content || chunk.offset != slot.received.size()) return;
   if (chunk.is_absent) return slot.source.reset();
-  slot.received.reserve(std::min(chunk.id.content_size, kReservedSizeMax));
-  slot.received.insert(slot.received.end(), chunk.content.begin(), chunk.content.end());
+  if (chunk.base) {
+    const Bytes* base = find_base(*chunk.base);
+    if (base == nullptr) return slot.source.reset();
+    slot.has_received_delta = true;
+    slot.received = apply_delta(*base, chunk.content, chunk.id.content_size);
+  } else {
+    slot.received.reserve(std::min(chunk.id.content_size, kReservedSizeMax));
+    slot.received.insert(slot.received.end(), chunk.content.begin(), chunk.content.end());
+  }
   if (slot.received.size() < chunk.id.content_size) return request_chunks(chunk.id, slot);
   auto content = std::make_shared<const Bytes>(std::exchange(slot.received, {}));
   if (!make_rule_set_id(chunk.id.version, *content).has_same_content(chunk.id)) {

@@ -58,10 +58,24 @@ class RuleLibrary {
     std::optional<NodeId> source;
     Instant request_time = kNever;
     unsigned attempt_count = 0;
+    bool has_received_delta = false;  ///< Another request means that it was invalid.
 
     [[nodiscard]] bool is_loading() const { return is_load_requested && !entry.limits && !entry.load_error; }
   };
 
+  /// The last result of compute_delta. All nodes usually ask for the same one.
+  struct CachedDelta {
+    RuleSetId base_id;
+    RuleSetId id;
+    std::optional<Bytes> delta;
+  };
+
+  /// Returns the content that has the version and the hash of `id`, or null.
+  [[nodiscard]] const Bytes* find_base(const RuleSetId& id) const;
+  /// Returns the newest held set before `id`, if `id` is large enough for a delta.
+  [[nodiscard]] std::optional<RuleSetId> choose_base(const RuleSetId& id) const;
+  /// Returns null if this node lacks the base, or the delta would save little.
+  const Bytes* find_delta(const RuleSetId& base_id, const RuleSet& rule_set);
   /// Returns the set `id`, or else an equal push or initial set that has no view yet. Equal content of another view
   /// does not count, because other requests may have made it, and its change log would name those.
   [[nodiscard]] const RuleSet* find_content(const RuleSetId& id) const;
@@ -78,6 +92,7 @@ class RuleLibrary {
   Outbox& outbox_;
   std::map<RuleSetId, Slot> slots_;
   std::map<RuleSetId, Probe> probes_;
+  CachedDelta cached_delta_;
   uint32_t probe_count_ = 0;
 };
 

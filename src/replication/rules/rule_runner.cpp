@@ -44,10 +44,10 @@ void RuleRunner::update_gate() {
   if (is_gate_final_ || !store_.is_verified()) return;
   is_gate_final_ = local_.is_complete();
   if (!is_gate_final_ && (activating_ || running_.version != 0)) return;
-  const bool is_discovering = clock_.is_recent(std::max(witness_time_, clock_.get_resume_time()), kDiscoveryTime);
+  const bool is_discovering = clock_.is_recent(std::max(discovery_start_, clock_.get_resume_time()), kDiscoveryTime);
   // The first set may arrive much later, so the minimum is computed again until then.
   const uint64_t earlier_min = is_gate_final_ ? 0 : version_min_.value_or(0);
-  if (!is_gate_final_ && (is_discovering || !has_rule_witnesses())) return version_min_.reset();
+  if (!is_gate_final_ && is_discovering) return version_min_.reset();
   uint64_t highest = std::max({earlier_min, local_.summary.disk_rules.version, peers_.find_site_rule_version()});
   bool is_voter_missing = false;
   for (const RosterEntry& node : peers_.get_roster().nodes) {
@@ -97,7 +97,7 @@ void RuleRunner::handle_activated(const RuleSetId& id) {
 }
 
 void RuleRunner::update_rules() {
-  if (!is_gate_final_ && view_.has_witnesses()) witness_time_ = clock_.get_now();
+  if (!is_gate_final_ && (view_.has_witnesses() || !has_rule_witnesses())) discovery_start_ = clock_.get_now();
   if (disk_rules_) library_.offer(*disk_rules_);
   // After a start, the set on disk is usually still the active one, so it compiles while the table is verified.
   if (disk_rules_ && running_.version == 0) library_.require(disk_rules_->id);

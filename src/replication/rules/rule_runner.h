@@ -11,9 +11,9 @@ namespace seawall::replication {
 ///
 /// A restarted filter may have acknowledged a version that its disk no longer has, and no disk shows whether it is up
 /// to date. A current log settles that. Without one, P1 still demands a rejoin from one tracker and one filter. So the
-/// filter runs nothing until it has heard a surviving tracker and, if its own disk has no rules, a filter that runs
-/// some. It then runs nothing below the highest version that it or a reachable node holds. Until it runs a set, it
-/// takes no traffic.
+/// filter runs nothing until it has heard, for kDiscoveryTime, a surviving tracker and, if its own disk has no rules, a
+/// filter that runs some. It then runs nothing below the highest version that it or a reachable node holds. Until it
+/// runs a set, it takes no traffic.
 class RuleRunner {
  public:
   RuleRunner(Core& core, RuleLibrary& library);
@@ -51,8 +51,9 @@ class RuleRunner {
   Instant store_failure_time_ = kNever;
   std::optional<RuleSetId> activating_;
   RuleSetId running_;
-  /// When two intact voters last answered. Until then this node had no reason to poll the others.
-  Instant witness_time_ = kNever;
+  /// When two intact voters last answered, or a rule witness was last missing. In the first case this node had no
+  /// reason to poll the others. In the second, a holder may return with the witness and connect a moment later.
+  Instant discovery_start_ = kNever;
   bool is_gate_final_ = false;
   std::optional<uint64_t> version_min_;
   /// When version_min_ was last computed.

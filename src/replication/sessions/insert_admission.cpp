@@ -81,6 +81,7 @@ void InsertAdmission::admit_inserts(std::span<const SessionEntry> submitted, Sub
   look_up(submitted);
   site_counts_ = table_.get_counts();
   set_capacities(limits);
+  if (compute_usages()[FairGrowth::kTableIndex].is_90_percent_full()) pressure_time_ = clock_.get_now();
   fair_growth_.set_limits(limits, limits_id);
   fair_growth_.prefetch_entries(submitted);
   const auto weak_rate = static_cast<double>(std::min<uint64_t>(limits.weak_inserts_per_second, 1'000'000'000));

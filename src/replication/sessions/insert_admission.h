@@ -25,6 +25,8 @@ class InsertAdmission {
   void release_committed();
   /// Returns when an insert was last refused for lack of capacity.
   [[nodiscard]] Instant get_refusal_time() const { return refusal_time_; }
+  /// Returns when an insert last found the table 90% full.
+  [[nodiscard]] Instant get_pressure_time() const { return pressure_time_; }
 
  private:
   using HeadroomPosition = QuotaHeadroomCache::Position;
@@ -77,6 +79,7 @@ class InsertAdmission {
   TokenBucket weak_rate_;
   double weak_burst_ = 0;
   Instant refusal_time_ = kNever;
+  Instant pressure_time_ = kNever;
 };
 
 }  // namespace seawall::replication

@@ -4,16 +4,9 @@
 
 namespace seawall::replication {
 
-/// The polls after a silence may be delayed ones, which claim a lease that has ended since.
-bool InsertGate::is_polling(NodeId node) const {
-  const Peer& peer = peers_.get_peer(node);
-  return clock_.is_recent(peer.report_time, kCurrentLease) &&
-         peer.report_time >= peer.polling_since + kCurrentLease + kPollInterval;
-}
-
 bool InsertGate::is_current(NodeId node) const {
   const Summary& summary = peers_.get_peer(node).summary;
-  return is_polling(node) && summary.is_current && summary.applied.view == view_.get_fence() &&
+  return peers_.has_timely_polls(node) && summary.is_current && summary.applied.view == view_.get_fence() &&
          summary.applied.index >= index_min_;
 }
 
@@ -32,7 +25,7 @@ bool InsertGate::may_route_to_stale_filter() const {
     has_stale_filter |= !is_current(filter);
     const Summary& summary = peers_.get_peer(filter).summary;
     const Routing routing = summary.routing.value_or(Routing{});
-    if (!is_polling(filter)) {
+    if (!peers_.has_timely_polls(filter)) {
       has_silent_filter |= !summary.is_draining || routing.usable_routers != 0;
       continue;
     }
@@ -74,7 +67,7 @@ void InsertGate::update_gate() {
   const NodeCounts current = peers_.count_nodes([this](NodeId node) { return is_current(node); });
   const NodeCounts behind = peers_.count_nodes([this](NodeId node) {
     const Summary& summary = peers_.get_peer(node).summary;
-    return is_polling(node) && !is_current(node) && summary.was_verified && !summary.is_draining;
+    return peers_.has_timely_polls(node) && !is_current(node) && summary.was_verified && !summary.is_draining;
   });
   are_filters_behind_ = behind.filter_count > current.filter_count;
   is_view_witnessed_ |= peers_.get_quorums().is_activation_quorum(current);

@@ -23,7 +23,6 @@ class InsertGate {
   [[nodiscard]] bool is_view_witnessed() const { return is_view_witnessed_; }
 
  private:
-  [[nodiscard]] bool is_polling(NodeId node) const;
   [[nodiscard]] bool is_current(NodeId node) const;
   [[nodiscard]] bool may_route_to_stale_filter() const;
   [[nodiscard]] bool must_wait_for_image() const;

@@ -5,6 +5,8 @@
 #include <numeric>
 #include <vector>
 
+#include "session/entry_codec.h"
+
 namespace seawall::replication {
 namespace {
 
@@ -19,10 +21,15 @@ constexpr Duration kCongestionDuration = std::chrono::seconds(2);
 /// lease to TCP's recovery from a loss.
 constexpr Duration kQueueingDelay = std::chrono::milliseconds(45);
 constexpr Duration kQueueingDuration = std::chrono::milliseconds(100);
+/// The most that halving removes. At a high rate, batching alone delays the filters' reports by over half of
+/// kSampleDuration, so a halved window would shrink with every round trip. See journal/primary-cost.md.
+constexpr size_t kReductionBytesMax = size_t{128} << 10;
 /// The window's minimum, as a fraction of a chunk.
 constexpr size_t kUncongestedChunkDivisor = 2;
 constexpr size_t kCongestedChunkDivisor = 16;
 constexpr size_t kReserveDivisor = 8;
+/// However small a chunk is, each reserve holds an entry.
+constexpr size_t kWindowEntryCountMin = kReserveDivisor;
 
 }  // namespace
 
@@ -37,7 +44,8 @@ void LogWindow::record_entries(uint64_t index, SubmitKind kind, size_t size) {
   unapplied_bytes_.at(static_cast<size_t>(kind)) += size;
 }
 
-/// A filter whose lease has just ended still counts, or each withdrawal would permit the next.
+/// A filter whose lease has just ended still counts, or each withdrawal would permit the next. One that returns
+/// from a network partition does not, although its delayed polls claim readiness.
 LogWindow::AppliedIndexes LogWindow::find_applied_indexes() {
   std::vector<uint64_t> indexes;
   uint64_t by_all_ready = UINT64_MAX;
@@ -46,8 +54,11 @@ LogWindow::AppliedIndexes LogWindow::find_applied_indexes() {
   for (const NodeId filter : peers_.get_filters()) {
     const Peer& peer = peers_.get_peer(filter);
     const bool is_ready = peer.summary.health == Health::kReady;
-    if (is_ready) ready_times_.at(filter) = std::max(ready_times_.at(filter), peer.summary_time);
-    if (clock_.has_elapsed(ready_times_.at(filter), kMemberLease)) continue;
+    Instant& ready_time = ready_times_.at(filter);
+    if (is_ready && (clock_.is_recent(ready_time, kMemberLease) || peers_.has_timely_polls(filter))) {
+      ready_time = std::max(ready_time, peer.summary_time);
+    }
+    if (clock_.has_elapsed(ready_time, kMemberLease)) continue;
     ++filter_count;
     if (!peers_.is_reachable(filter) || !peer.summary.is_verified || peer.summary.is_draining) continue;
     indexes.push_back(peer.summary.applied.view == view_.get_fence() ? peer.summary.applied.index : 0);
@@ -90,9 +101,11 @@ void LogWindow::update_window() {
     peak_bytes_ = applied_bytes_;
     peak_time_ = now;
   }
-  const size_t congested_bytes = applied_bytes_ / (clock_.is_recent(queueing_time_, kQueueingDuration) ? 2 : 1);
+  const bool is_queueing = clock_.is_recent(queueing_time_, kQueueingDuration);
+  const size_t congested_bytes = applied_bytes_ - (is_queueing ? std::min(applied_bytes_ / 2, kReductionBytesMax) : 0);
   window_bytes_ = is_congested ? chunk_bytes_ / kCongestedChunkDivisor + congested_bytes
                                : std::max(chunk_bytes_ / kUncongestedChunkDivisor, peak_bytes_ * 3 / 2);
+  window_bytes_ = std::max(window_bytes_, kWindowEntryCountMin * kIpv4EntrySize);
 }
 
 size_t LogWindow::get_free_bytes(SubmitKind kind) const {

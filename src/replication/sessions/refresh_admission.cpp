@@ -24,12 +24,13 @@ ByteView RefreshAdmission::remove_excess_sessions(ByteView submitted, size_t acc
   return fitting_entries_;
 }
 
-size_t RefreshAdmission::admit_refreshes(ByteView submitted, bool may_have_stale_classes, Bytes& accepted) {
+size_t RefreshAdmission::admit_refreshes(ByteView submitted, ReporterState reporter, Bytes& accepted) {
+  const bool may_have_stale_classes = reporter != ReporterState::kContinuous;
   submitted = remove_excess_sessions(submitted, accepted.size());
   size_t accepted_count = 0;
   weak_entries_.clear();
   while (!submitted.empty()) accepted_count += admit_strong_refreshes(submitted, may_have_stale_classes, accepted);
-  accepted_count += admit_weak_refreshes(accepted);
+  accepted_count += admit_weak_refreshes(reporter, accepted);
   counters_.refreshes_sequenced += accepted_count;
   return accepted_count;
 }
@@ -84,7 +85,8 @@ size_t RefreshAdmission::admit_strong_refreshes(ByteView& submitted, bool may_ha
   return accepted_count;
 }
 
-size_t RefreshAdmission::admit_weak_refreshes(Bytes& accepted) {
+size_t RefreshAdmission::admit_weak_refreshes(ReporterState reporter, Bytes& accepted) {
+  const ReplicatedState& state = store_.get_state();
   keys_.resize(weak_entries_.size());
   stored_.resize(weak_entries_.size());
   std::ranges::transform(weak_entries_, keys_.begin(), &SessionEntry::key);
@@ -92,11 +94,14 @@ size_t RefreshAdmission::admit_weak_refreshes(Bytes& accepted) {
   stamped_entries_.clear();
   for (size_t index = 0; index < weak_entries_.size(); ++index) {
     SessionEntry& entry = weak_entries_[index];
-    if (stored_[index].is_live) {
-      update_existing(store_.get_state(), entry, stored_[index].entry.value, stamped_entries_);
-    } else {
-      entry.value.active_until = compute_active_until(store_.get_state(), entry.key, entry.value.timeout_class);
+    const SessionValue& stored = stored_[index].entry.value;
+    if (!stored_[index].is_live) {
+      entry.value.active_until = compute_active_until(state, entry.key, entry.value.timeout_class);
       stamped_entries_.push_back(entry);
+    } else if (reporter == ReporterState::kRejoined && entry.value.proof <= stored.proof) {
+      cover_without_extension(state, entry.key, stored, stamped_entries_);
+    } else {
+      update_existing(state, entry, stored, stamped_entries_);
     }
   }
   encode_entries(stamped_entries_, accepted);

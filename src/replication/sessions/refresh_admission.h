@@ -10,6 +10,16 @@ namespace seawall::replication {
 /// such sessions once its table has this many. The primary's limit is higher, so no node waits for it forever.
 inline uint64_t compute_resubmission_limit(const ReplicatedState& state) { return state.max_sessions * 7 / 5 + 64; }
 
+/// What the primary knows of the node that has submitted refreshes.
+enum class ReporterState : uint8_t {
+  kUnknown,
+  /// A member since before the last tick, which encoded them from a recent table.
+  kContinuous,
+  /// It was lost until after the last tick. Its hits may be of any age, so a live session gets no extension for them,
+  /// which would count from now. A session that still has traffic gets it in the next tick.
+  kRejoined,
+};
+
 /// The primary's handling of reported hits: it drops duplicates and stamps active_until. It refuses none of a session
 /// in the table.
 ///
@@ -22,14 +32,14 @@ class RefreshAdmission {
       : table_(core.table), counters_(core.counters), store_(core.store), recent_terms_(core.options.chunk_bytes / 2) {}
 
   /// Appends to `accepted` the encoded entries that the log needs for `submitted`, and returns their count.
-  size_t admit_refreshes(ByteView submitted, bool may_have_stale_classes, Bytes& accepted);
+  size_t admit_refreshes(ByteView submitted, ReporterState reporter, Bytes& accepted);
 
  private:
   /// Returns `submitted` without the absent sessions that the table has no room for.
   ByteView remove_excess_sessions(ByteView submitted, size_t accepted_bytes);
   /// Takes one group from the front of `submitted`, and leaves the entries that need a look-up in `weak_entries_`.
   size_t admit_strong_refreshes(ByteView& submitted, bool may_have_stale_classes, Bytes& accepted);
-  size_t admit_weak_refreshes(Bytes& accepted);
+  size_t admit_weak_refreshes(ReporterState reporter, Bytes& accepted);
 
   const SessionTable& table_;
   Counters& counters_;

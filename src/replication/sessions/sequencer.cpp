@@ -60,15 +60,17 @@ bool Sequencer::is_outdated_reporter(NodeId source) const {
   return entry == nullptr || state.clock.tick - entry->tick > kHoldMarginTicks;
 }
 
-void Sequencer::update_continuous_members(const Record& record) {
-  if (const auto* lost = std::get_if<record::Lost>(&record)) continuous_members_.reset(lost->node);
-  if (const auto* leave = std::get_if<record::Leave>(&record)) continuous_members_.reset(leave->node);
-  if (!std::holds_alternative<record::AdvanceTick>(record)) return;
-  const ReplicatedState& state = store_.get_state();
-  continuous_members_.reset();
-  for (const RosterEntry& node : state.roster.nodes) {
-    continuous_members_.set(node.id, state.members.at(node.id).incarnation != 0);
+void Sequencer::update_reporters(const Record& record) {
+  using enum ReporterState;
+  const auto& members = store_.get_state().members;
+  if (const auto* lost = std::get_if<record::Lost>(&record)) reporters_.at(lost->node) = kUnknown;
+  if (const auto* leave = std::get_if<record::Leave>(&record)) reporters_.at(leave->node) = kUnknown;
+  if (const auto* join = std::get_if<record::Join>(&record); join && members.at(join->node).lost_incarnation != 0) {
+    reporters_.at(join->node) = kRejoined;
   }
+  if (!std::holds_alternative<record::AdvanceTick>(record)) return;
+  std::ranges::transform(members, reporters_.begin(),
+                         [](const Member& member) { return member.incarnation != 0 ? kContinuous : kUnknown; });
 }
 
 void Sequencer::handle_submit(NodeId source, const Submit& submit) {
@@ -86,7 +88,7 @@ void Sequencer::handle_submit(NodeId source, const Submit& submit) {
   }
   queue.entry_count += entry_count;
   queue.submits.push_back({source, submit.nonce, submit.kind, entry_count,
-                           Bytes(submit.entries.begin(), submit.entries.end()), !continuous_members_.test(source),
+                           Bytes(submit.entries.begin(), submit.entries.end()), reporters_.at(source),
                            clock_.get_now()});
 }
 
@@ -188,8 +190,8 @@ size_t Sequencer::sequence_first(Queue& queue, const SessionLimits* limits) {
 
 void Sequencer::sequence_entries(const QueuedSubmit& submit, ByteView entries, const SessionLimits* limits) {
   if (submit.kind == SubmitKind::kRefresh) {
-    return refresh_pace_.take(static_cast<double>(
-        refresh_admission_.admit_refreshes(entries, submit.may_have_stale_classes, pending_entries_)));
+    return refresh_pace_.take(
+        static_cast<double>(refresh_admission_.admit_refreshes(entries, submit.reporter, pending_entries_)));
   }
   while (!entries.empty()) {
     submitted_.clear();
@@ -213,7 +215,7 @@ void Sequencer::append_batch(std::vector<Record> records) {
   store_.store_uncommitted(batch, encode_message(batch));
   if (!batch.records.empty()) record_index_ = batch.version.index;
   for (const Record& record : batch.records) {
-    update_continuous_members(record);
+    update_reporters(record);
     if (changes_stamps(record, store_.get_state()) || changes_voters(record, peers_))
       barrier_index_ = batch.version.index;
   }

@@ -36,6 +36,7 @@ class Sequencer {
     return refreshes_.entry_count + inserts_.entry_count + adoptions_.entry_count > get_run_entry_count();
   }
   [[nodiscard]] Instant get_refusal_time() const { return admission_.get_refusal_time(); }
+  [[nodiscard]] Instant get_pressure_time() const { return admission_.get_pressure_time(); }
 
  private:
   struct QueuedSubmit {
@@ -44,7 +45,7 @@ class Sequencer {
     SubmitKind kind = SubmitKind::kRefresh;
     size_t entry_count = 0;
     Bytes entries;
-    bool may_have_stale_classes = false;
+    ReporterState reporter = ReporterState::kUnknown;
     Instant arrival_time;
     size_t sequenced_bytes = 0;  ///< `entry_count` counts the entries after these.
   };
@@ -59,7 +60,7 @@ class Sequencer {
 
   [[nodiscard]] size_t get_run_entry_count() const;
   [[nodiscard]] bool is_outdated_reporter(NodeId source) const;
-  void update_continuous_members(const Record& record);
+  void update_reporters(const Record& record);
   void finish_stream_sample();
   void refuse_submissions(Queue& queue);
   [[nodiscard]] bool fits_window(const Queue& queue) const;
@@ -80,9 +81,9 @@ class Sequencer {
   LogWindow window_;
   InsertAdmission admission_;
   RefreshAdmission refresh_admission_;
-  /// The nodes that have been members since before the last tick. A tick waits for their earlier submissions, so what
-  /// they submit was encoded from a recent table. Any other node may resend what it encoded before a network partition.
-  NodeSet continuous_members_;
+  /// A tick waits for the earlier submissions of the members. Until one has, a node may resend what it encoded before a
+  /// network partition.
+  std::array<ReporterState, kNodeCountMax> reporters_{};
   Queue refreshes_;
   Queue inserts_;
   Queue adoptions_;  ///< No player waits for these, so an import or `observe` mode must not delay the inserts.

@@ -49,8 +49,15 @@ inline void update_existing(const ReplicatedState& state, const SessionEntry& su
   value.active_until = std::max(value.active_until, compute_active_until(state, submitted.key, value.timeout_class));
 }
 
-/// The same for an adopted session, which also moves to the class of `submitted`. Unless a higher proof comes with
-/// it, a shorter class applies only after the old timeout, which the packets so far were promised.
+/// Appends the shortest refresh that covers the hits of every node until now, unless the `stored` value covers them.
+inline void cover_without_extension(const ReplicatedState& state, const SessionKey& key, const SessionValue& stored,
+                                    std::vector<SessionEntry>& accepted) {
+  const Tick active_until = state.clock.tick + kTrackerMarginTicks;
+  if (stored.active_until < active_until) accepted.push_back({key, {active_until, stored.proof, stored.timeout_class}});
+}
+
+/// Like update_existing, for an adopted session, which also moves to the class of `submitted`. Unless a higher proof
+/// comes with it, a shorter class applies only after the old timeout, which the packets so far were promised.
 inline void update_adopted(const ReplicatedState& state, const SessionEntry& submitted, const SessionValue& stored,
                            std::vector<SessionEntry>& accepted) {
   const uint8_t new_class = submitted.value.timeout_class;

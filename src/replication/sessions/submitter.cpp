@@ -35,7 +35,7 @@ void Submitter::add(Submission submission, Duration delay) {
   pending_.push_back({std::move(submission), environment_.draw_token(), clock_.get_now() + delay, clock_.get_now()});
 }
 
-/// A lost submission stops the cluster's ticks until it is resent, and a few entries cost the primary nothing.
+/// A lost submission stops the cluster's ticks, so a node with few of them asks for their results early.
 Duration Submitter::get_result_timeout() const {
   constexpr size_t kCheapEntryCountMax = 1024;
   if (entry_count_ > kCheapEntryCountMax) return result_timeout_;
@@ -80,11 +80,17 @@ void Submitter::send_submissions() {
   const bool is_new_view = std::exchange(primary_view_, view) != view;
   for (Pending& pending : pending_) {
     if (!is_new_view && !clock_.poll_timer(pending.due_time, {})) continue;
+    pending.due_time = clock_.get_now() + get_result_timeout();
+    if (!is_new_view && pending.awaits_result && clock_.is_recent(pending.send_time, result_timeout_)) {
+      // The primary ignores the nonce of a queued submission. It answers that of a lost one, whose entries the caller
+      // then finds uncovered.
+      outbox_.send(*primary, Submit{pending.nonce, pending.submission.kind});
+      continue;
+    }
     remove_covered_refreshes(pending);
     outbox_.send(*primary, Submit{pending.nonce, pending.submission.kind, pending.submission.entries});
     pending.awaits_result = true;
     pending.send_time = clock_.get_now();
-    pending.due_time = clock_.get_now() + get_result_timeout();
   }
 }
 

@@ -16,7 +16,7 @@ TickClock::TickClock(Core& core, std::span<const record::Join> recovery_joins)
   for (const record::Join& join : recovery_joins) recovery_members_.set(join.node);
 }
 
-void TickClock::decide(std::vector<Record>& records) {
+void TickClock::decide(std::vector<Record>& records, Instant pressure_time) {
   const ReplicatedState& state = store_.get_state();
   // Members cannot report while the log stands still, and that is not their failure.
   if (clock_.has_elapsed(std::exchange(decision_time_, clock_.get_now()), kCurrentLease)) {
@@ -38,7 +38,11 @@ void TickClock::decide(std::vector<Record>& records) {
   if (records.size() != record_count || !has_member || !is_complete) return;
   update_capacity(records);
   const bool restarts_hold = must_restart_hold();
-  records.emplace_back(record::AdvanceTick{choose_next_clock(restarts_hold), restarts_hold});
+  ExpiryClock next = choose_next_clock(restarts_hold);
+  if (peers_.get_sites().has_several_sites()) {
+    next = site_hold_.limit_horizons(state, next, may_any_site_use_lost_node(), find_reported_since(), pressure_time);
+  }
+  records.emplace_back(record::AdvanceTick{next, restarts_hold});
   has_appended_tick_ = true;
   timeout_base_ = clock_.get_now();
 }
@@ -100,6 +104,14 @@ void TickClock::update_member(NodeId node, std::vector<Record>& records) {
   const Peer& peer = peers_.get_peer(node);
   const bool is_polling = clock_.is_recent(peer.report_time, kPeerTimeout);
   Watch& watch = watches_[node];
+  const Tick tick = store_.get_state().clock.tick;
+  if (std::exchange(watch.incarnation, peer.summary.incarnation) != peer.summary.incarnation) {
+    watch.first_tick = tick + 1;
+  }
+  if (member.lost_incarnation != 0 && member.lost_incarnation == peer.summary.incarnation) {
+    // The hold then ends when a hit that the node reports at its return would expire; see cover_without_extension.
+    watch.first_tick = std::max(watch.first_tick, tick + (kTrackerMarginTicks - kHoldMarginTicks));
+  }
   if (member.incarnation != 0 || watch.member_time == kNever) watch.member_time = clock_.get_now();
   if (member.incarnation == 0) {
     watch.progress_time = clock_.get_now();
@@ -159,7 +171,7 @@ bool TickClock::are_non_members_stopped() const {
 }
 
 /// The routers of a site without a ready filter have withdrawn its announcement, provided that another site has one.
-/// Waiting for such a site would let the table fill, and so stop new sessions everywhere.
+/// Only SiteHold waits for such a site.
 bool TickClock::must_restart_hold() const {
   const ReplicatedState& state = store_.get_state();
   const auto is_announced = [&](const NodeSet& site) {
@@ -174,6 +186,20 @@ bool TickClock::must_restart_hold() const {
   return may_use_lost_node(~NodeSet()) ||
          (sites.has_several_sites() &&
           std::ranges::any_of(sites.list_sites() | std::views::filter(is_announced), has_unreported_use));
+}
+
+std::optional<Tick> TickClock::find_reported_since() const {
+  std::optional<Tick> tick;
+  for (const RosterEntry& node : store_.get_state().roster.nodes) {
+    if (!has_progress(node.id)) return std::nullopt;
+    tick = std::max(tick, std::optional(watches_.at(node.id).first_tick));
+  }
+  return tick;
+}
+
+bool TickClock::may_any_site_use_lost_node() const {
+  return std::ranges::any_of(peers_.get_sites().list_sites(),
+                             [this](const NodeSet& site) { return may_use_lost_node(site); });
 }
 
 bool TickClock::may_use_lost_node(const NodeSet& nodes) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "replication/core/core.h"
+#include "replication/sessions/site_hold.h"
 
 namespace seawall::replication {
 
@@ -23,8 +24,9 @@ class TickClock {
  public:
   TickClock(Core& core, std::span<const record::Join> recovery_joins);
 
-  /// Appends the records that are due. The state must include every earlier record.
-  void decide(std::vector<Record>& records);
+  /// Appends the records that are due. The state must include every earlier record. `pressure_time` is when an
+  /// insert last found the table 90% full.
+  void decide(std::vector<Record>& records, Instant pressure_time);
 
  private:
   struct Watch {
@@ -32,6 +34,10 @@ class TickClock {
     /// When the node last was a member, or else when this view first saw it.
     Instant member_time = kNever;
     uint64_t flush_count = 0;
+    uint64_t incarnation = 0;
+    /// The tick after this view first heard that process, by which all earlier ones of the node had ended. It advances
+    /// while the process is lost, because that lacks the entries of newer sessions and so misses their packets.
+    Tick first_tick;
   };
 
   struct Activation {
@@ -55,6 +61,9 @@ class TickClock {
   /// Returns true if every node that is no member has left, and no member has answered a later process of one.
   [[nodiscard]] bool are_non_members_stopped() const;
   [[nodiscard]] bool must_restart_hold() const;
+  /// If every node is a member, each has reported all packets since its `first_tick`. Returns the latest of those.
+  [[nodiscard]] std::optional<Tick> find_reported_since() const;
+  [[nodiscard]] bool may_any_site_use_lost_node() const;
   /// Returns true if the routers of `nodes` may send packets to one of them that is not a member.
   [[nodiscard]] bool may_use_lost_node(const NodeSet& nodes) const;
 
@@ -71,6 +80,7 @@ class TickClock {
   std::deque<Activation> unscanned_activations_;
   /// The last clock that this view would have appended without those.
   std::optional<ExpiryClock> unlimited_clock_;
+  SiteHold site_hold_;
   /// Members are timed from here at the earliest: the last tick, or the last time that no commit was possible.
   Instant timeout_base_ = kNever;
   Instant decision_time_ = kNever;

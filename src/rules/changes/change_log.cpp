@@ -114,13 +114,19 @@ ChangeLog decode_with_bitmaps(ByteView encoded, uint64_t version, OriginBitmaps&
   return log;
 }
 
+/// Returns an index in ChangeLog::kRecordCountsMax.
+size_t get_record_group(const ChangeRecord& record) {
+  if (record.summary.starts_with(kCustomerSummaryPrefix)) return kChangeKindNames.size();
+  if (record.summary.starts_with(kTokenSummaryPrefix)) return kChangeKindNames.size() + 1;
+  return static_cast<size_t>(record.kind);
+}
+
 }  // namespace
 
 void ChangeLog::add_record(ChangeRecord record) {
-  const ChangeKind kind = records.emplace_back(std::move(record)).kind;
-  const auto record_count = static_cast<size_t>(std::ranges::count(records, kind, &ChangeRecord::kind));
-  if (record_count <= kRecordCountsMax[static_cast<size_t>(kind)]) return;
-  const auto oldest = std::ranges::find(records, kind, &ChangeRecord::kind);
+  const size_t group = get_record_group(records.emplace_back(std::move(record)));
+  if (std::cmp_less_equal(std::ranges::count(records, group, get_record_group), kRecordCountsMax[group])) return;
+  const auto oldest = std::ranges::find(records, group, get_record_group);
   complete_after_version = std::max(complete_after_version, oldest->version);
   records.erase(oldest);
 }
@@ -137,9 +143,9 @@ const ChangeRecord* ChangeLog::find_record(uint64_t version) const {
 bool ChangeLog::has_abandoned_change(const ChangeLog& earlier) const {
   if (earlier.records.empty()) return false;
   const ChangeRecord& last = earlier.records.back();
-  // Records are evicted by kind, oldest first.
+  // Records are evicted by group, oldest first.
   const auto is_older = [&](const ChangeRecord& record) {
-    return record.kind == last.kind && record.version < last.version;
+    return get_record_group(record) == get_record_group(last) && record.version < last.version;
   };
   return (last.version > complete_after_version || std::ranges::any_of(records, is_older)) &&
          std::ranges::find(records, last) == records.end();

@@ -20,6 +20,9 @@ inline constexpr std::array<EnumName<ChangeKind>, 3> kChangeKindNames{
     {{"policy", ChangeKind::kPolicy}, {"servers", ChangeKind::kServers}, {"override", ChangeKind::kOverride}}};
 
 inline constexpr const char* kExpirySummaryPrefix = "expired ";
+/// These changes have no ChangeKind of their own, because commit 6a3d1eb could not read a log that has one.
+inline constexpr const char* kCustomerSummaryPrefix = "customer rules of ";
+inline constexpr const char* kTokenSummaryPrefix = "token ";
 
 struct ChangeRecord {
   uint64_t version = 0;
@@ -33,8 +36,9 @@ struct ChangeRecord {
 };
 
 struct ChangeLog {
-  /// By ChangeKind, so that frequent server edits displace no record of a push or a block.
-  static constexpr std::array<size_t, 3> kRecordCountsMax{128, 1024, 256};
+  /// By ChangeKind, and then for customer rules and for tokens, so that frequent changes of one group displace no
+  /// record of another.
+  static constexpr std::array<size_t, 5> kRecordCountsMax{128, 1024, 256, 1024, 256};
   static constexpr size_t kReplacedItemCountMax = 32'768;
   /// Of each list. A replaced item can have a second hash, that of its identity.
   static constexpr size_t kReplacedHashCountMax = 2 * kReplacedItemCountMax;

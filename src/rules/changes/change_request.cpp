@@ -33,6 +33,11 @@ static void visit_fields(auto& /*codec*/, Is<RemoveExpiredRules> auto& /*operati
 static void visit_fields(auto& codec, Is<FeedUpdate> auto& update) {
   codec(update.name, update.source, update.prefixes);
 }
+static void visit_fields(auto& codec, Is<SetCustomerRules> auto& setting) {
+  codec(setting.server_name, setting.tenant, setting.rules_version, setting.encoded_rules);
+}
+static void visit_fields(auto& codec, Is<CreateToken> auto& creation) { codec(creation.token); }
+static void visit_fields(auto& codec, Is<RevokeToken> auto& revocation) { codec(revocation.name); }
 static void visit_fields(auto& codec, Is<SessionCheck> auto& check) {
   codec(check.version, check.dependency_hash, check.hazards);
 }
@@ -40,6 +45,15 @@ static void visit_fields(auto& codec, Is<ChangeRequest> auto& request) {
   bool reserved_flag = false;
   codec(request.id, request.known_version, request.author, request.expected_version, request.is_confirmed,
         request.operation, reserved_flag, request.session_check);
+  // Commit 6a3d1eb refuses a request with these fields, so they are present only if the edit uses them.
+  auto* edit = std::get_if<ServerEdit>(&request.operation);
+  if (edit == nullptr) return;
+  if constexpr (Is<std::remove_reference_t<decltype(codec)>, Decoder>) {
+    if (codec.is_at_end()) return;
+  } else if (edit->replaced_names.empty() && edit->tenants.empty()) {
+    return;
+  }
+  codec(edit->replaced_names, edit->tenants);
 }
 static void visit_fields(auto& codec, Is<ChangeResult> auto& result) {
   codec(result.status, result.error, result.version, result.server_count, result.is_repeated, result.notes,

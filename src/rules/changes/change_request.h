@@ -67,7 +67,26 @@ struct Kick {
   uint16_t source_port = 0;
 };
 
-using Operation = std::variant<Push, ServerEdit, Block, Unblock, SetMode, RemoveExpiredRules, FeedUpdate, Kick>;
+/// Replaces the customer rules of the servers named `server_name`.
+struct SetCustomerRules {
+  std::string server_name;
+  std::string tenant;  ///< Unless it is empty, the servers must have this tenant.
+  /// Compare-and-swap: no later version may have changed the rules.
+  std::optional<uint64_t> rules_version;
+  Bytes encoded_rules;
+};
+
+/// The primary sets the `creation_time`.
+struct CreateToken {
+  ApiToken token;
+};
+
+struct RevokeToken {
+  std::string name;
+};
+
+using Operation = std::variant<Push, ServerEdit, Block, Unblock, SetMode, RemoveExpiredRules, FeedUpdate, Kick,
+                               SetCustomerRules, CreateToken, RevokeToken>;
 
 /// The result of a node's check of a request against its sessions.
 struct SessionCheck {

@@ -64,8 +64,8 @@ std::vector<std::string_view> get_common_rule_names(const Spec& spec, const Spec
   return names;
 }
 
-/// Returns the sections of `spec` without the servers and lists that are equal in `other`, which are nearly all of a
-/// large set and slow to format.
+/// Returns the sections of `spec` without the servers, tenants and lists that are equal in `other`, which are nearly
+/// all of a large set and slow to format.
 std::vector<Section> format_candidate_sections(const Spec& spec, const Spec& other) {
   Spec reduced{spec.version, spec.timeouts,           spec.site, spec.limits, spec.profiles,
                {},           spec.protected_prefixes, {},        spec.rules,  spec.modes};
@@ -85,6 +85,11 @@ std::vector<Section> format_candidate_sections(const Spec& spec, const Spec& oth
     if (std::ranges::find(counterparts, server) != counterparts.end()) continue;
     const bool is_shared = counterparts.size() > 1 || find_servers(spec, server.address).size() > 1;
     sections.push_back(format_server_section(server, is_shared));
+  }
+  for (const Customer& customer : spec.customers) {
+    if (customer.tenant.empty() || customer.tenant == get_tenant(other, customer.server_name)) continue;
+    sections.push_back({"customer", format_toml_string(customer.server_name),
+                        fmt::format("[[customer]]\ntenant = {}\n", format_toml_string(customer.tenant))});
   }
   return sections;
 }

@@ -12,6 +12,7 @@ class ItemCounter {
   void add_item(const auto& item) {
     if (count_++ == 0) example_ = describe_item(item);
   }
+  size_t get_count() const { return count_; }
   void append_note(std::string_view subject, std::vector<std::string>& notes) const {
     if (count_ == 0) return;
     notes.push_back(

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "packet/wire.h"
+#include "rules/changes/item_counter.h"
 #include "rules/changes/server_edit.h"
 #include "rules/model/validation.h"
 
@@ -117,6 +118,26 @@ std::optional<std::string> find_unenforced_note(const Spec& spec, const std::opt
     if (entry.mode != Mode::kEnforce) return format_note(to_string(entry.address), entry.mode);
   }
   return std::nullopt;
+}
+
+bool can_drop_packets(const Rule& rule) {
+  return rule.action == Action::kDeny || rule.action == Action::kBlock || rule.rate_limit;
+}
+
+void append_undiverted_notes(const Spec& spec, std::span<const Rule> rules, std::vector<std::string>& notes) {
+  if (std::ranges::none_of(spec.protected_prefixes, &ProtectedPrefix::is_on_demand)) return;
+  ItemCounter blocks;
+  ItemCounter others;
+  for (const Rule& rule : rules) {
+    if (can_drop_packets(rule) && rule.match.destination.matches_all())
+      (rule.action == Action::kBlock ? blocks : others).add_item(rule);
+  }
+  blocks.append_note(
+      "Blocks for every server, which divert an on-demand address only once they match a session there, and until "
+      "then drop nothing at it",
+      notes);
+  others.append_note("Rules without a destination, which drop nothing at an on-demand address while it is undiverted",
+                     notes);
 }
 
 }  // namespace seawall::rules

@@ -44,4 +44,8 @@ std::optional<Mode> find_mode(const Spec& spec, const Address& address);
 /// Returns a warning if a block at `target`, or else at every server, has no effect somewhere because of a mode.
 std::optional<std::string> find_unenforced_note(const Spec& spec, const std::optional<OverrideTarget>& target);
 
+bool can_drop_packets(const Rule& rule);
+/// Appends a warning about those of `rules` that miss packets because `spec` diverts a prefix on demand.
+void append_undiverted_notes(const Spec& spec, std::span<const Rule> rules, std::vector<std::string>& notes);
+
 }  // namespace seawall::rules

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "rules/changes/customer_changes.h"
 #include "rules/changes/diff.h"
 #include "rules/changes/feed_changes.h"
 #include "rules/changes/hazards.h"
@@ -17,6 +18,7 @@
 #include "rules/formats/codec.h"
 #include "rules/formats/syntax.h"
 #include "rules/lookup/block_matcher.h"
+#include "rules/model/customer_rule.h"
 #include "rules/model/validation.h"
 
 namespace seawall::rules {
@@ -33,6 +35,8 @@ class OutdatedCheck : public Error {
   using Error::Error;
 };
 
+/// Each change makes every node compile and store the set, and displaces a record of the history.
+constexpr int kTenantChangesPerMinuteMax = 60;
 constexpr std::string_view kRollbackSummaryPrefix = "rollback to ";
 constexpr std::string_view kMultiServerSummaryPrefix = "servers: ";
 
@@ -290,6 +294,13 @@ std::string summarize_changes(const std::vector<Change>& changes) {
   return changes.empty() ? "no change" : summarize_phrases(phrases, changes.size());
 }
 
+std::string summarize_customers(const CustomerPlan& plan) {
+  std::vector<std::string> names;
+  names.reserve(plan.customers.size());
+  for (const Customer& customer : plan.customers) names.push_back(quote_value(customer.server_name));
+  return summarize_phrases(names, names.size());
+}
+
 /// With `is_checked`, the summary starts with kMultiServerSummaryPrefix even if only one server changes.
 std::string summarize_plan(const ServerEditPlan& plan, bool is_checked) {
   if (plan.added_count + plan.changed_count + plan.removed_count > 1) {
@@ -384,10 +395,13 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
   }
   std::erase_if(file.rules, [&](const Rule& rule) { return has_expired(rule, attempt.record.time); });
   keep_feed_prefixes(spec_, file);
+  keep_customers(spec_, file, attempt.result.notes);
   const std::vector<Server> unlisted_servers = list_missing_servers(file.servers, spec_);
   const Spec file_items{
       .servers = push.is_rollback ? file.servers : std::vector<Server>(), .rules = file.rules, .modes = file.modes};
   Spec merged = merge_push(spec_, log_, std::move(file), push, attempt.result.notes);
+  require_same_customer_servers(spec_, merged);
+  append_undiverted_notes(merged, file_items.rules, attempt.result.notes);
   OverrideMoves restored_moves;
   if (push.is_rollback) restored_moves = plan_restored_moves(spec_, file_items, merged);
   restored_moves.apply_to(merged);
@@ -412,10 +426,9 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
   }
   if (merged.rules != spec_.rules || merged.lists != spec_.lists) {
     validate_blocks(merged);
-    compile_other_rules(merged);  // Only for its errors.
+    validate_rule_overlap(merged);
   }
-  if (const auto feature = has_previous_release_ ? find_format3_feature(merged) : std::nullopt)
-    throw Error("a node of commit 6a3d1eb cannot read {}; finish the upgrade first", *feature);
+  if (const auto feature = find_format3_feature(merged)) require_format3(*feature);
   attempt.result.hazards = find_hazards(spec_, merged);
   append_texts(restored_moves.hazards, attempt.result.hazards);
   append_texts(moves.hazards, attempt.result.hazards);
@@ -467,8 +480,12 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
 
 void RuleEditor::apply_operation(const ServerEdit& edit, Attempt& attempt) {
   ServerEditPlan plan = plan_server_edit(spec_, edit);
-  if (plan.servers_by_address.empty()) return;
+  const CustomerPlan customer_plan =
+      plan_customer_changes(spec_, edit, plan, attempt.record.version, attempt.record.time);
+  if (plan.servers_by_address.empty() && customer_plan.customers.empty()) return;
+  if (customer_plan.tenant_change_count > 0) require_format3("tenants");
   if (auto hazard = find_removal_hazard(plan.removed_count, spec_.servers.size())) attempt.result.hazards = {*hazard};
+  append_texts(customer_plan.hazards, attempt.result.hazards);
   const OverrideMoves moves = plan_override_moves(spec_, plan, spec_.rules, spec_.modes);
   if (!moves.blocks.added.empty()) {
     Spec moved{.lists = spec_.lists, .rules = spec_.rules};
@@ -494,7 +511,10 @@ void RuleEditor::apply_operation(const ServerEdit& edit, Attempt& attempt) {
   transferred.append_note("Servers that move to a new address", attempt.result.notes);
   append_texts(moves.notes, attempt.result.notes);
   attempt.record.kind = ChangeKind::kServers;
-  attempt.record.summary = summarize_plan(plan, needs_session_check(attempt.request.operation, spec_));
+  append_texts(customer_plan.notes, attempt.result.notes);
+  attempt.record.summary = plan.servers_by_address.empty()
+                               ? "changed the tenant of " + summarize_customers(customer_plan)
+                               : summarize_plan(plan, needs_session_check(attempt.request.operation, spec_));
   if (is_large_share(plan.replaced_servers.size(), spec_.servers.size())) log_.bulk_version = attempt.record.version;
   for (const Server& server : plan.replaced_servers) {
     record_replaced_server(server, plan.servers_by_address.at(server.address), log_);
@@ -503,6 +523,7 @@ void RuleEditor::apply_operation(const ServerEdit& edit, Attempt& attempt) {
   record_moves(moves, log_);
   moves.apply_to(spec_);
   apply_server_plan(spec_, std::move(plan));
+  customer_plan.apply_to(spec_);
 }
 
 void RuleEditor::apply_operation(const Block& block, Attempt& attempt, uint16_t source_port) {
@@ -530,6 +551,7 @@ void RuleEditor::apply_operation(const Block& block, Attempt& attempt, uint16_t 
                   source_port == 0 ? to_string(block.source) : to_string(Endpoint{block.source.address, source_port}),
                   target ? target->description : "every server", format_utc_time(expiry_time));
   if (auto note = find_unenforced_note(spec_, target)) attempt.result.notes.push_back(std::move(*note));
+  append_undiverted_notes(spec_, rules, attempt.result.notes);
 }
 
 void RuleEditor::put_timed_blocks(std::span<const Rule> blocks) {
@@ -563,7 +585,7 @@ void RuleEditor::validate_blocks(const Spec& spec) const {
     throw Error("a node of commit 6a3d1eb reads at most {} rules, timed blocks included; finish the upgrade first",
                 kRuleCountMax);
   }
-  std::ignore = BlockMatcher(spec);
+  validate_block_overlap(spec);
 }
 
 void RuleEditor::apply_operation(const Unblock& unblock, Attempt& attempt) {
@@ -611,6 +633,58 @@ void RuleEditor::apply_operation(const RemoveExpiredRules& /*operation*/, Attemp
   const auto names = remove_rules([&](const Rule& rule) { return has_expired(rule, attempt.record.time); });
   attempt.record.kind = ChangeKind::kOverride;
   if (names) attempt.record.summary = kExpirySummaryPrefix + *names;
+  const CustomerPlan plan = plan_customer_expiry(spec_, attempt.record.version, attempt.record.time);
+  plan.apply_to(spec_);
+  if (names || plan.customers.empty()) return;
+  attempt.record.kind = ChangeKind::kServers;
+  attempt.record.summary = kCustomerSummaryPrefix + summarize_customers(plan) + " expired";
+}
+
+void RuleEditor::apply_operation(const SetCustomerRules& setting, Attempt& attempt) {
+  CustomerPlan plan{{make_customer_record(spec_, setting, attempt.record.time)}};
+  Customer& record = plan.customers[0];
+  const Customer* listed = find_customer(spec_, setting.server_name);
+  if (record.encoded_rules != setting.encoded_rules)
+    attempt.result.notes.emplace_back("Rules whose `until` has passed are left out");
+  if (listed == nullptr ? record.encoded_rules.empty() : record == *listed) return;
+  if (setting.rules_version && *setting.rules_version < record.rules_version) {
+    throw Refusal("the rules have changed since rules_version {}; read them again, and repeat the change",
+                  *setting.rules_version);
+  }
+  const auto is_recent_change = [&](const ChangeRecord& earlier) {
+    return earlier.author == attempt.record.author && std::abs(attempt.record.time - earlier.time) < 60;
+  };
+  if (!setting.tenant.empty() && std::ranges::count_if(log_.records, is_recent_change) >= kTenantChangesPerMinuteMax)
+    throw Refusal("a tenant's token may make {} changes per minute; repeat this one later", kTenantChangesPerMinuteMax);
+  require_format3("customer rules");
+  record.rules_version = attempt.record.version;
+  plan.apply_to(spec_);
+  attempt.record.kind = ChangeKind::kServers;
+  attempt.record.summary = kCustomerSummaryPrefix + summarize_customers(plan) + " changed";
+}
+
+void RuleEditor::apply_operation(const CreateToken& creation, Attempt& attempt) {
+  ApiToken token = creation.token;
+  token.creation_time = attempt.record.time;
+  validate_token(token);
+  require_format3("tokens");
+  if (find_token(spec_, token.name) != nullptr)
+    throw Refusal("a token is already named {0}; choose another name, or run `seawall tokens revoke {0}`", token.name);
+  if (spec_.tokens.size() >= kTokenCountMax) throw Error("{} tokens are the limit; revoke some", kTokenCountMax);
+  attempt.record.kind = ChangeKind::kOverride;
+  attempt.record.summary = kTokenSummaryPrefix + token.name + " created";
+  const auto position = std::ranges::lower_bound(spec_.tokens, token.name, {}, &ApiToken::name);
+  spec_.tokens.insert(position, std::move(token));
+}
+
+void RuleEditor::apply_operation(const RevokeToken& revocation, Attempt& attempt) {
+  if (std::erase_if(spec_.tokens, [&](const ApiToken& token) { return token.name == revocation.name; }) == 0) return;
+  attempt.record.kind = ChangeKind::kOverride;
+  attempt.record.summary = kTokenSummaryPrefix + revocation.name + " revoked";
+}
+
+void RuleEditor::require_format3(std::string_view feature) const {
+  if (has_previous_release_) throw Error("a node of commit 6a3d1eb cannot read {}; finish the upgrade first", feature);
 }
 
 void RuleEditor::apply_operation(const FeedUpdate& update, Attempt& attempt) {
@@ -622,8 +696,7 @@ void RuleEditor::apply_operation(const FeedUpdate& update, Attempt& attempt) {
   Spec updated = spec_;
   updated.lists.at(update.name) = update.prefixes;
   validate_spec(updated);
-  validate_blocks(updated);
-  compile_other_rules(updated);  // Only for its errors.
+  validate_rule_overlap(updated);
   attempt.result.hazards = find_feed_hazards(update.name, spec_.feeds.at(update.name), old_prefixes, update.prefixes);
   append_texts(find_hazards(spec_, updated), attempt.result.hazards);
   attempt.require_confirmation();
@@ -655,6 +728,7 @@ bool removes_shared_address(const Operation& operation, const Spec& spec) {
 
 bool needs_session_check(const Operation& operation, const Spec& spec) {
   if (const auto* edit = std::get_if<ServerEdit>(&operation)) {
+    if (!edit->replaced_names.empty()) return edit->replaced_names.size() > 1;
     const bool replaces_one_server =
         edit->added_servers.size() == 1 &&
         edit->removed_servers == std::vector{to_string(edit->added_servers.front().address)};
@@ -674,9 +748,13 @@ void require_spare_versions(uint64_t file_version, uint64_t newest_version) {
 
 std::optional<int64_t> find_next_expiry_time(const Spec& spec) {
   std::optional<int64_t> earliest;
-  for (const Rule& rule : spec.rules) {
-    if (rule.expiry_time) earliest = std::min(*rule.expiry_time, earliest.value_or(INT64_MAX));
-  }
+  const auto add_times = [&](const auto& items) {
+    for (const auto& item : items) {
+      if (item.expiry_time) earliest = std::min(*item.expiry_time, earliest.value_or(INT64_MAX));
+    }
+  };
+  add_times(spec.rules);
+  add_times(spec.customers);
   return earliest;
 }
 

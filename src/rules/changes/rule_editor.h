@@ -58,7 +58,12 @@ class RuleEditor {
   void apply_operation(const SetMode& setting, Attempt& attempt);
   void apply_operation(const RemoveExpiredRules& operation, Attempt& attempt);
   void apply_operation(const FeedUpdate& update, Attempt& attempt);
+  void apply_operation(const SetCustomerRules& setting, Attempt& attempt);
+  void apply_operation(const CreateToken& creation, Attempt& attempt);
+  void apply_operation(const RevokeToken& revocation, Attempt& attempt);
 
+  /// Throws an Error, which names `feature`, while a node of commit 6a3d1eb runs.
+  void require_format3(std::string_view feature) const;
   /// Adds `blocks`, or sets the new end of those that exist. Throws before it changes anything.
   void put_timed_blocks(std::span<const Rule> blocks);
   /// Throws an Error if the cluster could not run the block rules of `spec`.

@@ -6,11 +6,28 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "rules/formats/path_segment.h"
 #include "rules/formats/syntax.h"
 #include "rules/model/validation.h"
 
 namespace seawall::rules {
 namespace {
+
+/// Returns the server that has a service at `endpoint`, if any. Throws an Error if TCP and UDP belong to different
+/// ones.
+std::span<const Server> find_port_owner(const Spec& spec, const Endpoint& endpoint) {
+  std::span<const Server> owner;
+  for (const Server& server : find_servers(spec, endpoint.address)) {
+    const auto has_port = [&](const Service& service) { return service.ports.contains(endpoint.port); };
+    if (std::ranges::none_of(server.policy->services, has_port)) continue;
+    if (!owner.empty()) {
+      throw Error("{} belongs to {} and, in the other protocol, to {}; give the name", to_string(endpoint),
+                  quote_value(owner[0].name), quote_value(server.name));
+    }
+    owner = {&server, 1};
+  }
+  return owner;
+}
 
 /// Returns, for each of `identifiers`, its servers in `spec`. One pass over the servers resolves all names.
 std::vector<std::span<const Server>> resolve_identifiers(const Spec& spec, std::span<const std::string> identifiers) {
@@ -35,6 +52,11 @@ std::vector<std::span<const Server>> resolve_identifiers(const Spec& spec, std::
             to_string(results[index][0].address), to_string(server.address), quote_value(server.name));
       results[index] = {&server, 1};
     }
+  }
+  // A name takes precedence, because it is free text and may look like ADDRESS:PORT.
+  for (size_t index = 0; index < identifiers.size(); ++index) {
+    if (!results[index].empty()) continue;
+    if (const auto endpoint = try_parse_endpoint(identifiers[index])) results[index] = find_port_owner(spec, *endpoint);
   }
   return results;
 }
@@ -62,6 +84,12 @@ class Planner {
     return plan_.servers_by_address.try_emplace(address, listed.begin(), listed.end()).first->second;
   }
 
+  void remove_server(const Server& server) {
+    std::erase(get_planned_servers(server.address), server);
+    removed_servers_.insert(&server);
+    plan_.removed_keys.emplace(server.address, server.name);
+  }
+
   void remove_servers() {
     const auto resolved = resolve_identifiers(spec_, edit_.removed_servers);
     for (size_t index = 0; index < resolved.size(); ++index) {
@@ -69,11 +97,12 @@ class Planner {
         throw Error("no listed server has the address or name {}; see `seawall rules show`",
                     quote_value(edit_.removed_servers[index]));
       }
-      for (const Server& server : resolved[index]) {
-        std::erase(get_planned_servers(server.address), server);
-        removed_servers_.insert(&server);
-        plan_.removed_keys.emplace(server.address, server.name);
-      }
+      for (const Server& server : resolved[index]) remove_server(server);
+    }
+    const absl::flat_hash_set<std::string_view> replaced_names(edit_.replaced_names.begin(),
+                                                               edit_.replaced_names.end());
+    for (const Server& server : std::span(spec_.servers).first(replaced_names.empty() ? 0 : spec_.servers.size())) {
+      if (!server.name.empty() && replaced_names.contains(server.name)) remove_server(server);
     }
     if (!edit_.removes_all_others) return;
     for (const Server& server : spec_.servers) plan_.servers_by_address[server.address].clear();
@@ -137,13 +166,16 @@ class Planner {
     server.policy = normalize_policy(server.policy);
     server.origin = {.is_edit = true};
     validator_.validate_server_address(server.address);
+    // Rule files may have such a name, and their servers stay editable.
+    if (is_dot_segment(server.name) && std::ranges::count(spec_.servers, server.name, &Server::name) == 0)
+      validate_path_segment(server.name);
     if (!added_keys_.emplace(server.address, parse_free_text(server.name)).second)
       throw Error("the server {} is added twice; remove one", describe_server(server));
     std::vector<Server>& servers = get_planned_servers(server.address);
     auto existing = std::ranges::find(servers, server.name, &Server::name);
     // The only server at an address may be renamed. Among several, a conflict with another name is an error.
     const bool is_renamed = existing == servers.end() && servers.size() == 1 && is_conflicting(servers[0], server) &&
-                            find_servers(spec_, server.address).size() == 1 &&
+                            edit_.replaced_names.empty() && find_servers(spec_, server.address).size() == 1 &&
                             !added_keys_.contains({server.address, servers[0].name});
     if (is_renamed) existing = servers.begin();
     if (existing == servers.end()) {
@@ -212,6 +244,16 @@ class Planner {
 
 }  // namespace
 
+void set_tenant(ServerEdit& edit, const std::string& name, const std::string& tenant) {
+  if (name.empty() && tenant.empty()) return;
+  if (name.empty()) throw Error("a server needs a name to have the tenant {}; add one", quote_value(tenant));
+  const std::string& stated = edit.tenants.try_emplace(name, tenant.empty() ? "" : parse_name(tenant)).first->second;
+  if (stated != tenant) {
+    throw Error("the servers named {} have the tenants {} and {}; give them different names", quote_value(name),
+                quote_value(stated), quote_value(tenant));
+  }
+}
+
 ServerEditPlan plan_server_edit(const Spec& spec, const ServerEdit& edit) { return Planner(spec, edit).make_plan(); }
 
 void apply_server_plan(Spec& spec, ServerEditPlan plan) {
@@ -258,6 +300,14 @@ const Server* find_successor(const Server& server, std::span<const Server> previ
 std::optional<Address> try_parse_address(std::string_view identifier) {
   try {
     return parse_address(identifier);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+std::optional<Endpoint> try_parse_endpoint(std::string_view identifier) {
+  try {
+    return parse_endpoint(identifier);
   } catch (const Error&) {
     return std::nullopt;
   }

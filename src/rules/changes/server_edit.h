@@ -24,11 +24,18 @@ struct ServerEdit {
   bool replaces_existing = false;            ///< Otherwise a listed server with other settings is an error.
   bool removes_all_others = false;
   std::vector<OmittedSettings> omitted_settings;  ///< By index in `added_servers`. A server beyond its end omits none.
+  /// All listed servers with these names are removed, if there are any. An added one of the name continues them.
+  std::vector<std::string> replaced_names;
+  /// By the name of an added server. An empty text means no tenant, and a name that is absent keeps its tenant.
+  std::map<std::string, std::string> tenants;
 
   OmittedSettings get_omitted_settings(size_t index) const {
     return index < omitted_settings.size() ? omitted_settings[index] : OmittedSettings{};
   }
 };
+
+/// States the tenant of the added servers `name`. Throws an Error if either is invalid, or `edit` states another one.
+void set_tenant(ServerEdit& edit, const std::string& name, const std::string& tenant);
 
 /// A name and whether its address is IPv4, because a dual-stack server is listed once for each.
 using TransferKey = std::pair<std::string_view, bool>;
@@ -59,7 +66,10 @@ const Server* find_successor(const Server& server, std::span<const Server> previ
                              std::span<const Server> servers);
 /// Returns no value if `identifier` is not an address, and so is a name.
 std::optional<Address> try_parse_address(std::string_view identifier);
-/// Returns the listed servers at an address, or the one with a name. Throws an Error if the name is not unique.
+/// Returns no value unless `identifier` is IPV4:PORT or [IPV6]:PORT.
+std::optional<Endpoint> try_parse_endpoint(std::string_view identifier);
+/// Returns the listed servers at an address, or the one with a name or an ADDRESS:PORT.
+/// Throws an Error if the name is not unique.
 std::span<const Server> find_identified_servers(const Spec& spec, std::string_view identifier);
 
 }  // namespace seawall::rules

@@ -63,6 +63,13 @@ void visit_fields(auto& codec, Is<FeedSource> auto& source) {
 void visit_fields(auto& codec, Is<Feed> auto& feed) {
   codec(feed.source, feed.refresh_seconds, feed.max_change_percent);
 }
+void visit_fields(auto& codec, Is<Customer> auto& customer) {
+  codec(customer.server_name, customer.tenant, customer.assignment_time, customer.rules_version, customer.encoded_rules,
+        customer.expiry_time);
+}
+void visit_fields(auto& codec, Is<ApiToken> auto& token) {
+  codec(token.name, token.hash, token.scopes, token.tenant, token.creation_time, token.expiry_time);
+}
 void visit_fields(auto& codec, Is<PacketPattern> auto& pattern) {
   codec(pattern.prefix, pattern.min_length, pattern.max_length);
 }

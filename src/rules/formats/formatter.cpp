@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "rules/formats/customer_format.h"
 #include "rules/formats/syntax.h"
 
 namespace seawall::rules {
@@ -102,7 +103,9 @@ std::string format_policy(const Policy& policy) {
 
 std::string format_protected_prefix(const ProtectedPrefix& entry) {
   return "[[protected]]\n" + format_string_key("prefix", to_string(entry.prefix)) +
-         format_string_key("mode", format_enum(entry.mode, kModeNames)) + format_policy(entry.policy);
+         format_string_key("mode", format_enum(entry.mode, kModeNames)) +
+         (entry.is_on_demand ? format_string_key("diversion", "on_demand") : "") +
+         (entry.allows_blackhole ? "blackhole = true\n" : "") + format_policy(entry.policy);
 }
 
 std::string format_addresses(std::string_view key, const AddressMatch& addresses) {
@@ -231,7 +234,7 @@ std::vector<Section> format_sections(const Spec& spec) {
 std::string format_rules(const Spec& spec) {
   std::string text = fmt::format("version = {}\n", spec.version);
   for (const Section& section : format_sections(spec)) text.append("\n").append(section.text);
-  return text + format_edited_items(spec);
+  return text + format_customer_tables(spec) + format_edited_items(spec);
 }
 
 std::string format_initial_rules(std::span<const Prefix> prefixes, Mode mode) {

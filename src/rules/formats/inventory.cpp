@@ -20,29 +20,18 @@ namespace {
 constexpr size_t kListedErrorCountMax = 1000;
 constexpr std::string_view kListSeparators = " \t\n,;|";
 
-enum class Column : uint8_t { kAddress, kName, kServices, kProtocol, kPorts, kProfile, kTimeout, kLimits };
-constexpr size_t kColumnCount = 8;
+enum class Column : uint8_t { kAddress, kName, kServices, kProtocol, kPorts, kProfile, kTimeout, kLimits, kTenant };
+constexpr size_t kColumnCount = 9;
 
 /// Headings in lower case, with only their letters and digits.
 constexpr auto kHeadings = std::to_array<EnumName<Column>>({
-    {"address", Column::kAddress},
-    {"ip", Column::kAddress},
-    {"ipaddress", Column::kAddress},
-    {"ipport", Column::kAddress},
-    {"addressport", Column::kAddress},
-    {"name", Column::kName},
-    {"hostname", Column::kName},
-    {"servername", Column::kName},
-    {"services", Column::kServices},
-    {"service", Column::kServices},
-    {"protocol", Column::kProtocol},
-    {"proto", Column::kProtocol},
-    {"ports", Column::kPorts},
-    {"port", Column::kPorts},
-    {"profile", Column::kProfile},
-    {"timeout", Column::kTimeout},
-    {"limits", Column::kLimits},
-    {"limit", Column::kLimits},
+    {"address", Column::kAddress},  {"ip", Column::kAddress},          {"ipaddress", Column::kAddress},
+    {"ipport", Column::kAddress},   {"addressport", Column::kAddress}, {"name", Column::kName},
+    {"hostname", Column::kName},    {"servername", Column::kName},     {"services", Column::kServices},
+    {"service", Column::kServices}, {"protocol", Column::kProtocol},   {"proto", Column::kProtocol},
+    {"ports", Column::kPorts},      {"port", Column::kPorts},          {"profile", Column::kProfile},
+    {"timeout", Column::kTimeout},  {"limits", Column::kLimits},       {"limit", Column::kLimits},
+    {"tenant", Column::kTenant},
 });
 
 std::optional<Column> find_column(std::string_view heading) {
@@ -244,6 +233,8 @@ class RowMerger {
   /// Throws an Error for a bad row, which then has no effect on later rows.
   void add_row(const CsvRow& row) {
     Server server = read_server(row);
+    if (layout_.has_column(Column::kTenant))
+      set_tenant(tenant_edit_, server.name, std::string(layout_.get_cell(row, Column::kTenant)));
     const auto [entry, is_new] = group_indexes_.try_emplace(server.address, groups_.size());
     if (is_new) groups_.emplace_back();
     AddressGroup& group = groups_[entry->second];
@@ -269,6 +260,8 @@ class RowMerger {
     group.has_unnamed_row = has_unnamed_row;
     if (has_limits) group.indexes_with_limits.insert(index);
   }
+
+  std::map<std::string, std::string> take_tenants() { return std::move(tenant_edit_.tenants); }
 
   std::vector<Server> take_servers() {
     std::vector<Server> servers;
@@ -331,6 +324,7 @@ class RowMerger {
   absl::flat_hash_map<TransferKey, const Server*> servers_by_key_;  ///< Null for a name that is not unique.
   absl::flat_hash_map<Address, size_t> group_indexes_;
   std::vector<AddressGroup> groups_;
+  ServerEdit tenant_edit_;  ///< Has only tenants.
 };
 
 Layout read_layout(const CsvRow& header, std::string_view source_name, std::vector<std::string>& ignored_columns) {
@@ -368,6 +362,7 @@ Inventory parse_inventory(std::string_view text, std::string_view source_name, c
   if (error_count > kListedErrorCountMax) errors += fmt::format("\n({} more)", error_count - kListedErrorCountMax);
   if (error_count > 1) throw Error("{} rows are invalid, so none is imported:{}", error_count, errors);
   inventory.servers = merger.take_servers();
+  inventory.tenants = merger.take_tenants();
   if (inventory.servers.empty())
     throw Error("{}:{}: no row follows the header; add the servers", source_name, rows.front().line_number);
   return inventory;

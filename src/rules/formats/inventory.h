@@ -11,7 +11,8 @@ namespace seawall::rules {
 struct Inventory {
   std::vector<Server> servers;
   std::vector<std::string> ignored_columns;
-  OmittedSettings omitted_settings;  ///< Those for which the file has no column.
+  OmittedSettings omitted_settings;            ///< Those for which the file has no column.
+  std::map<std::string, std::string> tenants;  ///< As in ServerEdit.
 };
 
 /// Parses a server inventory in CSV as spreadsheets save it; docs/rule-commands.md lists the columns. Rows with the

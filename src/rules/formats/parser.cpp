@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "config/toml_reader.h"
+#include "rules/formats/customer_format.h"
 #include "rules/formats/feed_format.h"
 #include "rules/formats/prefix_list.h"
 #include "rules/formats/syntax.h"
@@ -117,6 +118,7 @@ Policy read_policy(const TomlTable& table, const ItemValidator& validator) {
 }
 
 std::vector<ProtectedPrefix> read_protected_prefixes(const TomlTable& root, const ItemValidator& validator) {
+  static constexpr std::array<EnumName<bool>, 2> kDiversionNames{{{"always", false}, {"on_demand", true}}};
   std::vector<ProtectedPrefix> entries;
   DuplicateDetector<std::pair<Address, uint8_t>> duplicates;
   for (const TomlValue& element : root.require("protected").as_list()) {
@@ -124,7 +126,8 @@ std::vector<ProtectedPrefix> read_protected_prefixes(const TomlTable& root, cons
     const TomlValue value = table.require("prefix");
     const Prefix prefix = value.parse_with(parse_prefix);
     duplicates.add_key({prefix.address, prefix.length}, value);
-    entries.push_back({prefix, table.get_enum("mode", kModeNames, Mode::kEnforce), read_policy(table, validator)});
+    entries.push_back({prefix, table.get_enum("mode", kModeNames, Mode::kEnforce), read_policy(table, validator),
+                       table.get_enum("diversion", kDiversionNames, false), table.get_boolean("blackhole", false)});
   }
   return entries;
 }
@@ -304,6 +307,7 @@ Spec read_spec(const TomlDocument& document, const std::optional<std::filesystem
   spec.protected_prefixes = read_protected_prefixes(root, ItemValidator(spec));
   const ItemValidator validator(spec);
   spec.servers = read_servers(root, validator);
+  read_customer_tables(root, spec);
   spec.modes = read_modes(root, validator);
   const std::vector<TomlTable> rule_tables = root.get_tables("rule");
   spec.rules = read_rules(rule_tables, validator);

@@ -11,7 +11,41 @@ namespace {
 
 using nlohmann::json;
 
-void require_object(const json& object, std::initializer_list<std::string_view> keys) {
+std::string get_string(const json& value, std::string_view key) {
+  if (!value.is_string()) throw Error(R"("{}" has a value of type {}, not a string)", key, value.type_name());
+  return value.get<std::string>();
+}
+
+const json& get_array(const json& object, const char* key) {
+  static const json kEmptyArray = json::array();
+  if (!object.contains(key)) return kEmptyArray;
+  if (!object[key].is_array()) throw Error(R"("{0}" is not an array; write "{0}": [...])", key);
+  return object[key];
+}
+
+Server parse_server(const json& object) {
+  for (const char* key : {"address", "services"}) {
+    if (!object.contains(key)) throw Error(R"(a server lacks the key "{}"; add it)", key);
+  }
+  Server server{parse_address(get_string(object["address"], "address")),
+                get_string(object.value("name", json("")), "name")};
+  Policy policy{get_string(object.value("limits", json(kDefaultLimitsName)), "limits")};
+  for (const json& text : get_array(object, "services"))
+    policy.services.push_back(parse_service(get_string(text, "services")));
+  server.policy = std::move(policy);
+  return server;
+}
+
+void read_tenant(const json& object, const std::string& name, ServerEdit& edit) {
+  const auto value = object.find("tenant");
+  if (value == object.end()) return;
+  if (!value->is_null() && !value->is_string()) throw Error("tenant is {}, not a string or null", value->type_name());
+  set_tenant(edit, name, value->is_null() ? "" : value->get<std::string>());
+}
+
+}  // namespace
+
+void require_json_object(const json& object, std::initializer_list<std::string_view> keys) {
   if (!object.is_object())
     throw Error("{} is not a JSON object", quote_value(object.is_array() ? "[...]" : object.dump()));
   for (const auto& item : object.items()) {
@@ -21,18 +55,34 @@ void require_object(const json& object, std::initializer_list<std::string_view> 
   }
 }
 
-Server parse_server(const json& object) {
-  require_object(object, {"address", "name", "services", "limits"});
-  Server server{parse_address(object.at("address").get<std::string>()), object.value("name", "")};
-  Policy policy{object.value("limits", kDefaultLimitsName)};
-  for (const auto& text : object.at("services").get<std::vector<std::string>>()) {
-    policy.services.push_back(parse_service(text));
+void add_named_server(const std::string& name, const json& object, ServerEdit& edit) {
+  require_json_object(object, {"name", "tenant", "addresses", "rule_count"});
+  if (name.empty()) throw Error("a server has no name; add one");
+  if (object.value("name", name) != name)
+    throw Error("the body names {}, not {}", quote_value(object.value("name", "")), quote_value(name));
+  if (get_array(object, "addresses").empty()) {
+    throw Error(R"(the server {} has no address; add "addresses": [{{"address": ..., "services": [...]}}])",
+                quote_value(name));
   }
-  server.policy = std::move(policy);
-  return server;
+  for (const json& entry : get_array(object, "addresses")) {
+    require_json_object(entry, {"address", "services", "limits", "mode", "is_on_demand"});
+    edit.added_servers.emplace_back(parse_server(entry)).name = name;
+  }
+  edit.replaced_names.push_back(name);
+  read_tenant(object, name, edit);
 }
 
-}  // namespace
+ServerEdit parse_named_server_edit(const json& body) {
+  require_json_object(body, {"put", "delete"});
+  ServerEdit edit;
+  for (const json& object : get_array(body, "put"))
+    add_named_server(object.is_object() ? object.value("name", "") : "", object, edit);
+  for (const json& name : get_array(body, "delete")) edit.replaced_names.push_back(get_string(name, "delete"));
+  std::ranges::sort(edit.replaced_names);
+  if (const auto name = std::ranges::adjacent_find(edit.replaced_names); name != edit.replaced_names.end())
+    throw Error("the request names the server {} twice; remove one", quote_value(*name));
+  return edit;
+}
 
 json format_server_edit(const ServerEdit& edit) {
   json added = json::array();
@@ -40,6 +90,8 @@ json format_server_edit(const ServerEdit& edit) {
     json& object = added.emplace_back(format_server_json(edit.added_servers[index]));
     if (edit.get_omitted_settings(index).is_name_omitted) object.erase("name");
     if (edit.get_omitted_settings(index).are_limits_omitted) object.erase("limits");
+    if (const auto tenant = edit.tenants.find(edit.added_servers[index].name); tenant != edit.tenants.end())
+      object["tenant"] = tenant->second;
   }
   return {{"add", std::move(added)},
           {"remove", edit.removed_servers},
@@ -48,16 +100,15 @@ json format_server_edit(const ServerEdit& edit) {
 }
 
 ServerEdit parse_server_edit(const json& body) {
-  require_object(body, {"add", "remove", "replace", "remove_others"});
+  require_json_object(body, {"add", "remove", "replace", "remove_others"});
   ServerEdit edit{.removed_servers = body.value("remove", std::vector<std::string>{}),
                   .replaces_existing = body.value("replace", false),
                   .removes_all_others = body.value("remove_others", false)};
-  if (body.contains("add")) {
-    if (!body["add"].is_array()) throw Error(R"("add" is not an array; write "add": [{{...}}])");
-    for (const json& object : body["add"]) {
-      edit.added_servers.push_back(parse_server(object));
-      edit.omitted_settings.push_back({!object.contains("name"), !object.contains("limits")});
-    }
+  for (const json& object : get_array(body, "add")) {
+    require_json_object(object, {"address", "name", "services", "limits", "tenant"});
+    edit.added_servers.push_back(parse_server(object));
+    edit.omitted_settings.push_back({!object.contains("name"), !object.contains("limits")});
+    read_tenant(object, edit.added_servers.back().name, edit);
   }
   return edit;
 }

@@ -59,9 +59,11 @@ class BlockMatcher {
 Matcher compile_other_rules(const Spec& spec);
 
 /// Throws the Error that compiling the rules of `spec` would.
-inline void validate_rule_overlap(const Spec& spec) {
-  std::ignore = BlockMatcher(spec);
-  compile_other_rules(spec);
-}
+void validate_rule_overlap(const Spec& spec);
+/// The same for only the block rules.
+void validate_block_overlap(const Spec& spec);
+
+/// Returns whether the block rules, or else the other rules, have the same indexes, content and lists in both specs.
+bool have_same_rules(const Spec& left, const Spec& right, bool is_for_blocks);
 
 }  // namespace seawall::rules

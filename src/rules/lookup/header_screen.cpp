@@ -8,11 +8,9 @@
 namespace seawall::rules {
 namespace {
 
-/// Returns whether `rule` drops every packet that meets the conditions which a HeaderScreen checks.
-bool is_certain_denial(const Rule& rule) {
-  const Match& match = rule.match;
-  return rule.action == Action::kDeny && !rule.rate_limit &&
-         match == Match{.protocols = match.protocols,
+/// Returns whether a HeaderScreen checks every condition of `match`.
+bool is_certain_match(const Match& match) {
+  return match == Match{.protocols = match.protocols,
                         .source_ports = match.source_ports,
                         .destination_ports = match.destination_ports,
                         .tcp_flags = match.tcp_flags,
@@ -80,7 +78,11 @@ HeaderScreen::RulesByBit HeaderScreen::assign_bits(const Spec& spec) {
       const size_t position = kFirstSingleBit + single_count++;
       rules[position].push_back(&rule);
       rule_indexes_[position] = static_cast<uint16_t>(index);
-      if (is_certain_denial(rule)) certain_denials_ |= RuleBits{1} << position;
+      if (!is_certain_match(rule.match)) continue;
+      if (rule.action == Action::kDeny) certain_denials_ |= RuleBits{1} << position;
+      if (rule.action == Action::kRateLimit && rule.rate_limit && rule.rate_limit->scope == RateScope::kSource) {
+        certain_source_limits_ |= RuleBits{1} << position;
+      }
     }
   }
   return rules;

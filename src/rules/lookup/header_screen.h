@@ -65,7 +65,9 @@ class HeaderScreen {
   static RuleBits select_block_rules(RuleBits bits) { return bits & kBlockBits; }
   /// Returns the deny rules that match whenever the screening does not exclude them.
   RuleBits get_certain_denials() const { return certain_denials_; }
-  /// Returns the index of the rule at a bit of get_certain_denials().
+  /// The same for the rate_limit rules whose rate is per source.
+  RuleBits get_certain_source_limits() const { return certain_source_limits_; }
+  /// Returns the index of the rule at a bit of one of those two.
   uint16_t get_rule_index(size_t position) const { return rule_indexes_[position]; }
 
   AddressBits get_block_address_bits() const { return block_address_bits_; }
@@ -114,6 +116,7 @@ class HeaderScreen {
   void add_bit(size_t position, const std::vector<const Rule*>& rules);
 
   RuleBits certain_denials_ = 0;
+  RuleBits certain_source_limits_ = 0;
   RuleBits rare_bits_ = 0;
   AddressBits block_address_bits_;
   AddressBits other_address_bits_;

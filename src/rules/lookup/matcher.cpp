@@ -18,6 +18,7 @@ namespace {
 static_assert(kRuleCountMax <= Matcher::kCapacity);
 
 constexpr size_t kDimensionBytesMax = size_t{256} << 20;
+static_assert(Matcher::kAddressRowCountMin * (1 + Matcher::kCapacity / 64) * sizeof(uint64_t) <= kDimensionBytesMax);
 
 using Matches = std::span<const Match* const>;
 

@@ -29,6 +29,8 @@ struct Screening {
 class Matcher {
  public:
   static constexpr size_t kCapacity = size_t{64} * 64;  ///< The summary of a row is one word.
+  /// An address dimension can hold at least this many distinct rows.
+  static constexpr size_t kAddressRowCountMin = 500'000;
 
   Matcher() = default;
   /// Compiles the rules of `spec` that have the given ascending indexes. `spec` must outlive the matcher.

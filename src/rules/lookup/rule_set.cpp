@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "rules/lookup/customer_matcher.h"
 #include "rules/lookup/stable_indexes.h"
 
 namespace seawall::rules {
@@ -33,22 +34,25 @@ bool are_enforced(const auto& entries) {
   return std::ranges::all_of(entries, [](const auto& entry) { return entry.mode == Mode::kEnforce; });
 }
 
+std::shared_ptr<const CustomerMatcher> compile_customers(const Spec& spec, const RuleSet* previous) {
+  if (std::ranges::all_of(spec.customers, &Bytes::empty, &Customer::encoded_rules)) return nullptr;
+  if (previous == nullptr) return std::make_shared<const CustomerMatcher>(spec, nullptr, nullptr);
+  return std::make_shared<const CustomerMatcher>(spec, previous->get_customer_rules(), &previous->get_spec());
+}
+
 }  // namespace
 
 RuleSet::RuleSet(Spec spec, const RuleSet* previous)
     : spec_(std::move(spec)),
       servers_(spec_, previous == nullptr ? nullptr : &previous->servers_),
       budget_indexes_(assign_budget_indexes(spec_, previous)),
-      is_enforced_everywhere_(are_enforced(spec_.protected_prefixes) && are_enforced(spec_.modes)) {
-  if (previous != nullptr && previous->spec_.rules == spec_.rules && previous->spec_.lists == spec_.lists) {
-    block_rules_ = previous->block_rules_.copy_for_spec(spec_);
-    other_rules_ = previous->other_rules_.copy_for_spec(spec_);
-    header_screen_ = previous->header_screen_;
-  } else {
-    block_rules_ = BlockMatcher(spec_);
-    other_rules_ = compile_other_rules(spec_);
-    header_screen_ = HeaderScreen(spec_);
-  }
+      is_enforced_everywhere_(are_enforced(spec_.protected_prefixes) && are_enforced(spec_.modes)),
+      customer_rules_(compile_customers(spec_, previous)) {
+  const bool keeps_blocks = previous != nullptr && have_same_rules(previous->spec_, spec_, /*is_for_blocks=*/true);
+  const bool keeps_others = previous != nullptr && have_same_rules(previous->spec_, spec_, /*is_for_blocks=*/false);
+  block_rules_ = keeps_blocks ? previous->block_rules_.copy_for_spec(spec_) : BlockMatcher(spec_);
+  other_rules_ = keeps_others ? previous->other_rules_.copy_for_spec(spec_) : compile_other_rules(spec_);
+  header_screen_ = keeps_blocks && keeps_others ? previous->header_screen_ : HeaderScreen(spec_);
   for (uint32_t network = 0; network < are_special_networks_.size(); ++network) {
     const uint32_t first = network << 24;
     const uint32_t last = first | 0xff'ffff;

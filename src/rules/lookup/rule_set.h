@@ -11,6 +11,8 @@
 
 namespace seawall::rules {
 
+class CustomerMatcher;
+
 /// A compiled rule set. It is immutable, so any number of threads may query it; no query allocates or writes.
 ///
 /// For an inbound packet:
@@ -73,6 +75,9 @@ class RuleSet {
   const BlockMatcher& get_block_rules() const { return block_rules_; }
   const Matcher& get_other_rules() const { return other_rules_; }
 
+  /// Returns null if no server has customer rules.
+  const CustomerMatcher* get_customer_rules() const { return customer_rules_.get(); }
+
   bool has_block_rules() const { return !block_rules_.is_empty(); }
   /// Returns the index of the first matching rule whose action is kBlock.
   std::optional<uint32_t> find_block_rule(const Packet& packet) const {
@@ -122,6 +127,7 @@ class RuleSet {
   BlockMatcher block_rules_;
   Matcher other_rules_;
   HeaderScreen header_screen_;
+  std::shared_ptr<const CustomerMatcher> customer_rules_;
   std::array<bool, 256> are_special_networks_{};
 };
 

@@ -78,7 +78,14 @@ void visit_added_fields(auto& spec, auto visit) {
     std::apply(visit_rows, kAddedProfileFields);
   }
   for (auto& rule : spec.rules) visit(FieldPath{"rule", rule.name, "until"}, rule.expiry_time, std::nullopt);
+  for (auto& entry : spec.protected_prefixes) {
+    const std::string name = to_string(entry.prefix);
+    visit(FieldPath{"protected", name, "diversion", 3}, entry.is_on_demand, false);
+    visit(FieldPath{"protected", name, "blackhole", 3}, entry.allows_blackhole, false);
+  }
   visit(FieldPath{"feeds", "", "", 3}, spec.feeds, std::map<std::string, Feed>{});
+  visit(FieldPath{"customers", "", "", 3}, spec.customers, std::vector<Customer>{});
+  visit(FieldPath{"tokens", "", "", 3}, spec.tokens, std::vector<ApiToken>{});
   visit(FieldPath{"modes"}, spec.modes, std::vector<ServerMode>{});
 }
 

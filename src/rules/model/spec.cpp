@@ -50,13 +50,18 @@ bool contains_prefix(const Prefix& outer, const Prefix& inner) {
   return outer.length <= inner.length && outer.contains(inner.address);
 }
 
-std::optional<Mode> find_prefix_mode(const Spec& spec, const Prefix& prefix) {
+const ProtectedPrefix* find_protected_prefix(const Spec& spec, const Prefix& prefix) {
   // In their order, a prefix precedes those within it.
   auto entry = std::ranges::upper_bound(spec.protected_prefixes, prefix, {}, &ProtectedPrefix::prefix);
   while (entry != spec.protected_prefixes.begin()) {
-    if (contains_prefix((--entry)->prefix, prefix)) return entry->mode;
+    if (contains_prefix((--entry)->prefix, prefix)) return &*entry;
   }
-  return std::nullopt;
+  return nullptr;
+}
+
+std::optional<Mode> find_prefix_mode(const Spec& spec, const Prefix& prefix) {
+  const ProtectedPrefix* entry = find_protected_prefix(spec, prefix);
+  return entry == nullptr ? std::nullopt : std::optional(entry->mode);
 }
 
 std::string describe_server(const Server& server) {

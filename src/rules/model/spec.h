@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "rules/model/customer.h"
 #include "rules/model/feed.h"
 #include "rules/model/limits.h"
 #include "rules/model/profile.h"
@@ -35,6 +36,7 @@ inline constexpr size_t kNamedItemCountMax = 65'535;  ///< Of limit sets, of pre
 inline constexpr size_t kNameLengthMax = 64;
 inline constexpr size_t kTextLengthMax = 256;
 inline constexpr size_t kPayloadPatternLengthMax = 64;
+inline constexpr int64_t kExpiryTimeMax = 253'402'300'799;  ///< The end of the year 9999.
 inline constexpr const char* kDefaultLimitsName = "default";
 
 enum class Mode : uint8_t {
@@ -82,7 +84,9 @@ class SharedPolicy {
 struct ProtectedPrefix {
   Prefix prefix;
   Mode mode = Mode::kEnforce;
-  Policy policy;  ///< Of each address that is not a listed server.
+  Policy policy;                  ///< Of each address that is not a listed server.
+  bool is_on_demand = false;      ///< Routers send only its attacked addresses through the filters.
+  bool allows_blackhole = false;  ///< An address may be announced as a blackhole, which disconnects its players.
 
   bool operator==(const ProtectedPrefix&) const = default;
 };
@@ -141,6 +145,8 @@ struct Spec {
   std::vector<ServerMode> modes;
   ReplacedItems replaced_items;
   std::map<std::string, Feed> feeds;  ///< Each has the name of one of `lists`.
+  std::vector<Customer> customers;    ///< In the order of their server names.
+  std::vector<ApiToken> tokens;       ///< In the order of their names.
 
   bool operator==(const Spec&) const = default;
 };
@@ -155,6 +161,8 @@ inline Prefix make_host_prefix(const Address& address) {
 /// Returns the prefix that is one bit shorter.
 std::optional<Prefix> find_parent_prefix(Prefix prefix);
 bool contains_prefix(const Prefix& outer, const Prefix& inner);
+/// Returns the longest protected prefix that contains all of `prefix`, or null.
+const ProtectedPrefix* find_protected_prefix(const Spec& spec, const Prefix& prefix);
 /// Returns the mode of the longest protected prefix that contains all of `prefix`.
 std::optional<Mode> find_prefix_mode(const Spec& spec, const Prefix& prefix);
 

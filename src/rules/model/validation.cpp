@@ -13,8 +13,6 @@
 namespace seawall::rules {
 namespace {
 
-constexpr int64_t kExpiryTimeMax = 253'402'300'799;
-
 void require_count(size_t count, size_t count_max, std::string_view description) {
   if (count > count_max) throw Error("{} {} exceed the limit of {}; remove some", count, description, count_max);
 }
@@ -205,6 +203,7 @@ void validate_spec(const Spec& spec) {
   validate_settings(spec);
   validate_servers(spec, validator);
   validate_rules(spec, validator);
+  validate_customers(spec);
 }
 
 ItemValidator::ItemValidator(const Spec& spec) : spec_(spec) {

@@ -101,6 +101,26 @@ class AccountingTest : public testing::Test {
   AttackDetector detector_{log_};
 };
 
+TEST_F(AccountingTest, SeriesOfALongAttackIsBoundedAndKeepsItsTotalsAndPauses) {
+  run_traffic(150, {{1000}, {100, Reason::kAdmitted}});
+  run_traffic(10, {});
+  run_traffic(150, {{2000}});
+  const Event event = nlohmann::json(get_active_events().at("10.1.0.5 udp/27015"));
+  EXPECT_EQ(event.series.step_seconds, 4);
+  ASSERT_EQ(event.series.points.size(), 78);
+  const nlohmann::json description = describe_series(event.series.step_seconds, event.series.points);
+  EXPECT_EQ(description["totals"]["dropped_packets"], event.totals.stopped_packets);
+  EXPECT_EQ(description["totals"]["dropped_bytes"], 28 * event.totals.stopped_packets);
+  EXPECT_EQ(description["totals"]["forwarded_packets"], event.totals.packets - event.totals.stopped_packets);
+  EXPECT_EQ(event.series.points[38], (SeriesPoint{event.start_time + 152'000, 4000}));
+  EXPECT_EQ(event.series.points[50].volume, (Volume{.dropped_packets = 8000, .dropped_bytes = 28 * 8000}));
+}
+
+TEST_F(AccountingTest, RecordsNoAttackWhileAFilterHasNoRuleSet) {
+  run_traffic(2, {{1e6, Reason::kNoRuleSet}});
+  EXPECT_THAT(get_active_events(), ElementsAre());
+}
+
 TEST_F(AccountingTest, MeasuresASmallAttackBesideALargeOneOnTheSameAddress) {
   run_traffic(2, {{1e6, Reason::kEstablished}, {1e6}, {.rate = 30'000, .port = 27017, .source_count = 1}});
   auto events = get_active_events();

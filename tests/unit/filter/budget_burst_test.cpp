@@ -1,5 +1,4 @@
-#include <gtest/gtest-spi.h>
-
+#include <deque>
 #include <random>
 
 #include "tests/unit/filter/test_filter.h"
@@ -8,6 +7,14 @@ namespace seawall::filter {
 namespace {
 
 using namespace std::chrono_literals;
+
+/// Returns the rules of a server whose UDP services begin at port 2000.
+std::string make_server_rules(uint32_t service_count, int flow_rate) {
+  std::string services;
+  for (uint32_t index = 0; index < service_count; ++index) services += fmt::format("'udp/{}',", 2000 + index);
+  return fmt::format("[[server]]\naddress = '203.0.113.10'\nservices = [{}]\n[limits.default]\nflows_per_second = {}",
+                     services, flow_rate);
+}
 
 TEST(BudgetBursts, RestartsOfAFilterAddNoBurst) {
   constexpr int kFlowRate = 1000;
@@ -69,11 +76,7 @@ TEST(BudgetBursts, ServerTotalHoldsWhenAFloodBeginsAtThreeOfSixServices) {
 TEST(BudgetBursts, EachFloodedServiceAddsOnlyItsFirstAttemptsToTheServersTotal) {
   for (const int flow_rate : {200, 1000, 10'000}) {
     for (const uint32_t service_count : {2, 3, 16, 40}) {
-      std::string services;
-      for (uint32_t index = 0; index < service_count; ++index) services += fmt::format("'udp/{}',", 2000 + index);
-      TestFilter test(
-          fmt::format("[[server]]\naddress = '203.0.113.10'\nservices = [{}]\n[limits.default]\nflows_per_second = {}",
-                      services, flow_rate));
+      TestFilter test(make_server_rules(service_count, flow_rate));
       const int admitted_count = test.send_traffic(200'000, 200ms, [=](uint32_t number) {
         return make_udp(make_spoofed_address(number), 1024, kServer, 2000 + number % service_count);
       })[Reason::kAdmitted];
@@ -86,11 +89,7 @@ TEST(BudgetBursts, EachFloodedServiceAddsOnlyItsFirstAttemptsToTheServersTotal) 
 /// Returns the most that a server admits in any period beyond `flow_rate` times its length. Each of 4 filters has
 /// `flow_rate`, and a flood at all services changes its rate at random.
 double measure_total_burst(int flow_rate, uint32_t service_count, bool has_retries) {
-  std::string services;
-  for (uint32_t index = 0; index < service_count; ++index) services += fmt::format("'udp/{}',", 2000 + index);
-  TestFilter test(
-      fmt::format("[[server]]\naddress = '203.0.113.10'\nservices = [{}]\n[limits.default]\nflows_per_second = {}",
-                  services, 4 * flow_rate));
+  TestFilter test(make_server_rules(service_count, 4 * flow_rate));
   test.context.filters_in_use = 4;
   std::mt19937 random(flow_rate + service_count);
   double burst = 0;
@@ -117,10 +116,85 @@ TEST(BudgetBursts, ServerTotalHoldsInAnyPeriodOfAChangingFlood) {
   }
 }
 
-// A known issue of the README.
 TEST(BudgetBursts, ServerTotalHoldsAtALowShare) {
-  const double burst = measure_total_burst(50, 16, /*has_retries=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(burst, 50 + 8), "burst");
+  for (const int flow_rate : {8, 16, 50, 100}) {
+    for (const bool has_retries : {false, true}) {
+      for (const uint32_t service_count : {2, 6, 16, 40}) {
+        EXPECT_LE(measure_total_burst(flow_rate, service_count, has_retries), flow_rate + 8) << service_count;
+      }
+    }
+  }
+}
+
+/// A flood begins at all services of a server, at `initial_count` of 4 filters. The others come into use 0.3 s later,
+/// which those learn after 120 ms. Returns the most that the site admits in any period beyond `flow_rate` times its
+/// length.
+double measure_site_burst(int flow_rate, uint32_t service_count, uint32_t initial_count) {
+  constexpr uint32_t kFilterCount = 4;
+  std::deque<TestFilter> filters;
+  while (filters.size() < kFilterCount) filters.emplace_back(make_server_rules(service_count, flow_rate));
+  const int packet_rate = 10 * flow_rate;
+  Instant now = filters[0].context.now;
+  const Instant return_time = now + 300ms;
+  double burst = 0;
+  double burst_max = 0;
+  for (uint32_t number = 0; now < return_time + 1s; ++number, now += Duration(1s) / packet_rate) {
+    const uint32_t index = number / service_count % (now < return_time ? initial_count : kFilterCount);
+    TestFilter& test = filters[index];
+    test.context.now = now;
+    test.context.filters_in_use = index < initial_count && now < return_time + 120ms ? initial_count : kFilterCount;
+    if (index >= initial_count) test.context.share_start = return_time;
+    test.classify_packet(make_udp(make_spoofed_address(number), 1024, kServer, 2000 + number % service_count));
+    burst = std::max(burst - 1.0 * flow_rate / packet_rate, 0.0) + std::ssize(test.filter.get_new_flows());
+    burst_max = std::max(burst_max, burst);
+  }
+  return burst_max;
+}
+
+TEST(BudgetBursts, ServerTotalHoldsWhileFiltersComeIntoUse) {
+  for (const uint32_t service_count : {16, 40}) {
+    for (const uint32_t initial_count : {1, 3}) {
+      SCOPED_TRACE(fmt::format("service_count {}, initial_count {}", service_count, initial_count));
+      EXPECT_LE(measure_site_burst(1000, service_count, initial_count), 1000 + 4 * 8);
+      // A share of under 100 per second may add 25 at each return.
+      EXPECT_LE(measure_site_burst(200, service_count, initial_count), 200 + 4 * 8 + (4 - initial_count) * 25);
+    }
+  }
+}
+
+TEST(BudgetBursts, FloodOfRetriesLeavesAnotherServiceItsShareOfTheTotal) {
+  constexpr uint32_t kServiceCount = 3;
+  constexpr int kDurationSeconds = 10;
+  for (const int flow_rate : {50, 250, 1000}) {
+    TestFilter test(make_server_rules(kServiceCount, flow_rate));
+    int admitted_count = 0;
+    for (int number = 0; number < kDurationSeconds * 10 * flow_rate; ++number) {
+      test.context.now += Duration(100ms) / flow_rate;
+      const uint32_t retrying_flow = number / 2 + number % 2 * 2 * flow_rate;
+      test.classify_packet(make_udp(make_spoofed_address(retrying_flow), 1024, kServer, 2000));
+      admitted_count += test.is_forwarded(make_udp(make_spoofed_address(0x80'0000 + number), 1024, kServer, 2001));
+    }
+    EXPECT_GE(admitted_count, 0.95 * kDurationSeconds * flow_rate / kServiceCount) << flow_rate;
+  }
+}
+
+TEST(BudgetBursts, AnsweredSynsPassRightAfterFiltersHaveLeft) {
+  constexpr int kPacketRate = 2000;
+  const auto make_retrying_syn = [](uint32_t number) {
+    return make_tcp(make_spoofed_address(number / 2 + number % 2 * kPacketRate / 4), 1024, kTcpSyn);
+  };
+  for (const auto& [former_count, count] : {std::pair{4, 3}, {4, 2}, {4, 1}, {16, 1}}) {
+    TestFilter test("[limits.default]\nflows_per_second = " + std::to_string(50 * former_count));
+    test.context.filters_in_use = former_count;
+    test.send_traffic(kPacketRate, 2s, make_retrying_syn);
+    test.context.filters_in_use = count;
+    for (uint32_t number = 0; number < 100; ++number) {
+      const PacketSpec syn = make_tcp(Address::from_ipv4(0x0b00'0000 + number), 2000, kTcpSyn);
+      test.state.record_challenge_answer(TestFilter::make_key(syn), FlowCache::to_time(test.context.now));
+      ASSERT_EQ(test.get_reason(syn), Reason::kAdmittedVerified) << former_count << " to " << count << ": " << number;
+      test.send_traffic(kPacketRate, 100ms, make_retrying_syn);
+    }
+  }
 }
 
 TEST(BudgetBursts, ProxyThatAnswersChallengesJoinsWhileFloodAndFiltersChange) {
@@ -151,6 +225,95 @@ TEST(BudgetBursts, ProxyThatAnswersChallengesJoinsWhileFloodAndFiltersChange) {
     }
   }
   EXPECT_EQ(refused_count, 0);
+}
+
+/// One filter of tests/independent: a random flood at three of six services, which pauses and changes its rate, and
+/// clients that answer their challenges. Returns the number of answered SYNs that were refused.
+int count_refused_answers(uint32_t seed, bool changes_filter_count = false) {
+  TestFilter test(
+      "[[server]]\naddress = '203.0.113.10'\n"
+      "services = ['tcp/2000', 'udp/2001', 'udp/2002', 'tcp/2003', 'udp/2004', 'udp/2005']\n"
+      "[limits.default]\nflows_per_second = 200");
+  test.context.filters_in_use = 2 + seed % 3;
+  std::mt19937 random(seed);
+  uint32_t number = 0;
+  const auto send_flood = [&](uint32_t millisecond_count, uint32_t packet_rate) {
+    for (; millisecond_count != 0; --millisecond_count, test.context.now += 1ms) {
+      if (random() % 1000 >= packet_rate) continue;
+      const uint32_t kind = random() % 4;
+      const Address source = make_spoofed_address(++number);
+      test.get_reason(kind < 2 ? make_tcp(source, 1024, kTcpSyn, kServer, 2000)
+                               : make_udp(source, 1024, kServer, 1999 + kind));
+    }
+  };
+  int refused_count = 0;
+  for (uint32_t phase = 0, attempt_count = 0; phase < 100; ++phase) {
+    if (changes_filter_count) {
+      test.context.filters_in_use = 2 + random() % 3;
+    } else {
+      test.context.now += 1ms * (random() % 4000);
+    }
+    const uint32_t packet_rate = 50 + random() % 250;
+    for (uint32_t step_count = 1 + random() % 20; step_count != 0; --step_count) {
+      send_flood(100, packet_rate);
+      ++attempt_count;
+      if (random() % test.context.filters_in_use != 0) continue;
+      // Every other attempt is from an address that connects once.
+      const Address client = Address::from_ipv4(0x0b00'0000 + (attempt_count % 2 == 0 ? 0 : attempt_count));
+      const PacketSpec syn = make_tcp(client, 2000 + attempt_count, kTcpSyn, kServer, 2000);
+      if (test.get_reason(syn) != Reason::kChallenged) continue;
+      test.state.record_challenge_answer(TestFilter::make_key(syn), FlowCache::to_time(test.context.now));
+      send_flood(10 + random() % 40, packet_rate);
+      refused_count += test.is_forwarded(syn) ? 0 : 1;
+    }
+  }
+  return refused_count;
+}
+
+// The first three seeds fail if a slow token takes the rest of its rank's burst at these shares. The others fail if
+// first attempts use their reserve while the debt is below the tolerance of answered SYNs.
+TEST(BudgetBursts, ProxyThatAnswersChallengesJoinsWhenAFloodResumesAtThreeOfSixServices) {
+  for (const uint32_t seed : {197, 662, 746, 649, 728, 740})
+    EXPECT_EQ(count_refused_answers(seed), 0) << "seed " << seed;
+}
+
+// Each seed fails if the step between levels falls at once with the filter count.
+TEST(BudgetBursts, ProxyThatAnswersChallengesJoinsWhenFiltersLeaveInAFlood) {
+  for (const uint32_t seed : {14, 22, 31, 41, 47, 54})
+    EXPECT_EQ(count_refused_answers(seed, /*changes_filter_count=*/true), 0) << "seed " << seed;
+}
+
+// Verified clients pay no more while the total is exceeded, so beside three floods it stays at its ceiling.
+TEST(BudgetBursts, ServerTotalAtItsCeilingStarvesNoRank) {
+  TestFilter test(
+      "[[server]]\naddress = '203.0.113.10'\nservices = ['udp/2000', 'udp/2001', 'udp/2002']\n"
+      "[limits.default]\nflows_per_second = 250");
+  const auto make_flood_packet = [](uint32_t number) {
+    const uint32_t flow = number / 2 + number % 2 * 1500;
+    return make_udp(make_spoofed_address(flow), 1024, kServer, 2000 + flow % 3);
+  };
+  test.add_session(make_tcp(kPlayer, 1, kTcpAck));
+  int admitted_count = 0;
+  for (uint32_t number = 0; number < 600; ++number) {
+    test.send_traffic(6000, 50ms, make_flood_packet);
+    const Address client = Address::from_ipv4(0x0b00'0000 + number);
+    test.add_session(make_tcp(client, 1, kTcpAck));
+    ASSERT_TRUE(test.is_forwarded(make_udp(client, 1024, kServer, 2000))) << number;
+    // kPlayer soon exceeds its allowance, and then needs the reserve of the last rank.
+    if (number % 10 != 0) continue;
+    const bool is_admitted = test.is_forwarded(make_udp(kPlayer, 2000 + number, kServer, 2001));
+    admitted_count += is_admitted && number >= 300 ? 1 : 0;
+  }
+  EXPECT_EQ(admitted_count, 30);
+}
+
+TEST(BudgetBursts, ServerTotalWithoutAQuorumHasNoDebtOfTheLowerRate) {
+  TestFilter test(make_server_rules(2, 1000) + "\npackets_per_second = 24");
+  test.context.filters_in_use = 4;
+  const auto make_packet = [](uint32_t number) { return make_udp(kPlayer, 1024, kServer, 2000 + number % 2); };
+  EXPECT_GT(test.send_traffic(40, 1s, make_packet)[Reason::kPacketBudget], 0);
+  test.context.has_quorum = false;
+  EXPECT_EQ(test.send_traffic(40, 1s, make_packet)[Reason::kProvisional], 40);
 }
 
 TEST(BudgetBursts, FilterStartsWithoutABurst) {

@@ -30,7 +30,7 @@ class RandomCases {
   explicit RandomCases(uint32_t seed) : random_(seed) {}
 
   /// Most rules of a large set have many conditions, so that packets reach the later ones.
-  std::string make_rules(size_t rule_count) {
+  std::string make_rules(size_t rule_count, bool has_source_limits) {
     std::string text(kPrefixes);
     for (size_t index = 0; index < rule_count; ++index) {
       const auto add_line = [&](std::string_view line, uint32_t period) {
@@ -38,8 +38,13 @@ class RandomCases {
         if (is_added) text += fmt::format("{}\n", line);
         return is_added;
       };
-      text += fmt::format("[[rule]]\nname = 'rule-{}'\naction = '{}'\n", index,
-                          draw(std::array{"deny", "deny", "deny", "allow", "count", "block"}));
+      const bool is_source_limit = has_source_limits && random_() % 2 == 0;
+      text += fmt::format(
+          "[[rule]]\nname = 'rule-{}'\naction = '{}'\n", index,
+          is_source_limit ? "rate_limit" : draw(std::array{"deny", "deny", "deny", "allow", "count", "block"}));
+      // A rate that refuses every packet, or none.
+      if (is_source_limit)
+        text += fmt::format("per = 'source'\npackets_per_second = {}\n", draw(std::array{0, 100'000, 100'000}));
       if (add_line("protocol = 'tcp'", 4)) {
         add_line("tcp_flags = 'syn'", 2);
       } else {
@@ -97,7 +102,9 @@ std::optional<Verdict> match_packet(const rules::RuleSet& rules, const Packet& p
     const rules::Rule& rule = rules.get_rules()[index];
     ++match_counts[rule.name];
     if (rule.action == rules::Action::kCount) return false;
-    const Reason reason = rule.action == rules::Action::kDeny ? Reason::kDenyRule : Reason::kAllowRule;
+    if (rule.rate_limit && rule.rate_limit->packets_per_second != 0) return false;
+    Reason reason = rule.action == rules::Action::kDeny ? Reason::kDenyRule : Reason::kAllowRule;
+    if (rule.rate_limit) reason = Reason::kRateLimit;
     verdict = apply_mode({reason, false, static_cast<uint16_t>(index)}, prefix);
     return true;
   });
@@ -105,9 +112,9 @@ std::optional<Verdict> match_packet(const rules::RuleSet& rules, const Packet& p
 }
 
 TEST(HeaderScreen, ChangesNoVerdictAndNoRuleCount) {
-  for (uint32_t seed = 0; seed < 120; ++seed) {
+  for (uint32_t seed = 0; seed < 240; ++seed) {
     RandomCases cases(seed);
-    TestFilter test(cases.make_rules(std::array{1, 3, 8, 70}[seed % 4]), 64);
+    TestFilter test(cases.make_rules(std::array{1, 3, 8, 70}[seed % 4], /*has_source_limits=*/seed >= 120), 64);
     const rules::RuleSet& rules = *test.context.rules;
     for (int count = 0; count < 200; ++count) test.add_session(cases.make_packet());
     std::map<std::string, uint64_t> expected_counts;

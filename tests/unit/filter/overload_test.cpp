@@ -50,6 +50,17 @@ TEST(OverloadDetector, IgnoresTheOldPacketsOfAStallAtALowRate) {
   }
 }
 
+TEST(OverloadDetector, ShedsAfterFewPacketsIfTheAgeGrowsWhileTheWorkerReads) {
+  for (const auto& [read_size, expected_level] :
+       {std::pair{2000, OverloadLevel::kSessionsOnly}, std::pair{64, OverloadLevel::kNone}}) {
+    OverloadDetector detector;
+    for (Duration age = 10ms; age <= 110ms; age += 10ms) {
+      ASSERT_EQ(detector.update_level(kStart, age, read_size), OverloadLevel::kNone);
+    }
+    EXPECT_EQ(detector.update_level(kStart, 120ms, read_size), expected_level);
+  }
+}
+
 TEST(OverloadDetector, RaisesTheLevelWithTheAge) {
   OverloadDetector detector;
   EXPECT_EQ(detector.update_level(kStart, 500ms, 150'000), OverloadLevel::kCritical);
@@ -192,6 +203,21 @@ TEST_F(OverloadTest, ForwardsAnExpectedReplyDuringAReflectedFlood) {
     state.add_hints(std::array{Hint{make_key(reply), HintKind::kExpectedReply}}, context.now);
     EXPECT_EQ(get_reason(reply), Reason::kExpectedReply);
   }
+}
+
+TEST(LoadShedder, CountsEachDeniedPacketOfAReflectedFloodOnceAndForwardsItsSessions) {
+  TestFilter test("[[rule]]\nname = 'ntp'\naction = 'deny'\nprotocol = 'udp'\nsource_port = 123");
+  test.filter.enable_shedding();
+  test.context.overload_level = OverloadLevel::kCritical;
+  test.add_session(make_udp(kPlayer, 123));
+  auto counts = test.send_traffic(
+      100'000, 1s, [](uint32_t number) { return make_udp(make_spoofed_address(number), number % 2 == 0 ? 123 : 124); });
+  EXPECT_EQ(counts[Reason::kDenyRule], 50'000);
+  EXPECT_GT(counts[Reason::kOverload], 25'000);
+  std::map<std::string, uint64_t> match_counts;
+  test.filter.get_rule_counters().add_to(match_counts);
+  EXPECT_EQ(match_counts["ntp"], 50'000);
+  EXPECT_EQ(test.get_reason(make_udp(kPlayer, 123)), Reason::kEstablished);
 }
 
 TEST_F(OverloadTest, ShedsMostOfAFloodOfAdmittedFlows) {
@@ -387,6 +413,26 @@ TEST_F(OverloadTest, LastLevelAdmitsJoinsBesideAWideFloodAndBoundsItsWork) {
     EXPECT_GT(send_flood(10ms, make_packet)[Reason::kOverload], 19'000);
     EXPECT_TRUE(is_forwarded(make_udp(kPlayer, 5000, make_carpet_server(number)))) << number;
   }
+}
+
+TEST_F(OverloadTest, LastLevelAdmitsJoinsAtTheTargetsOfAWideReflection) {
+  const auto make_reflected_packet = [](uint32_t number) {
+    return make_udp(make_spoofed_address(number), 123, make_carpet_server(number));
+  };
+  context.overload_level = OverloadLevel::kSessionsOnly;
+  send_flood(500ms, make_reflected_packet);
+  for (uint32_t number = 0; number < 50; ++number) {
+    EXPECT_GT(send_flood(10ms, make_reflected_packet)[Reason::kOverload], 18'000);
+    EXPECT_TRUE(is_forwarded(make_udp(kPlayer, 5000, make_carpet_server(number)))) << number;
+  }
+}
+
+TEST_F(OverloadTest, LastLevelCompletesAHandshakeDuringASynFlood) {
+  ASSERT_EQ(get_reason(make_tcp(kPlayer, 5000, kTcpSyn)), Reason::kAdmitted);
+  context.overload_level = OverloadLevel::kSessionsOnly;
+  const auto make_syn = [](uint32_t number) { return make_tcp(make_spoofed_address(number), 1024, kTcpSyn); };
+  EXPECT_GT(send_flood(50ms, make_syn)[Reason::kOverload], 99'000);
+  EXPECT_TRUE(is_forwarded(make_tcp(kPlayer, 5000, kTcpAck)));
 }
 
 TEST_F(OverloadTest, RemembersAWideFloodDuringTheLastLevel) {

@@ -28,8 +28,8 @@ class HttpTest : public testing::Test {
   void start_server(const HttpHandler& handler, std::optional<HttpServer::Certificate> certificate = {}) {
     server_.emplace(HttpServer::Options{
         parse_endpoint("127.0.0.1:0"), {{kToken}, std::move(certificate)}, kBodyBytesMax, kClusterId});
-    server_->add_route("GET", "/test", handler);
-    server_->add_route("POST", "/test", handler);
+    server_->add_route("GET", "/test", Scope::kAdmin, handler);
+    server_->add_route("POST", "/test", Scope::kAdmin, handler);
     server_->start();
   }
 

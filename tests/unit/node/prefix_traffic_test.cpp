@@ -52,7 +52,8 @@ class PrefixTrafficTest : public testing::Test {
       add_traffic();
       now += PrefixTraffic::kReadInterval;
       for (TestNode* node : {&filter, &tracker, &other_tracker})
-        node->traffic.read_samples(&rules, node->loss_count, node->used_nodes, now);
+        node->traffic.read_samples(&rules, node->loss_count, node->used_nodes, now,
+                                   [this](const Address& /*address*/) { return is_diverted; });
       if (!is_healthy) continue;
       const TrafficComparison comparison = compare_nodes();
       ASSERT_THAT(comparison.unfiltered, IsEmpty());
@@ -70,9 +71,11 @@ class PrefixTrafficTest : public testing::Test {
   }
 
   const rules::RuleSet rules{rules::parse_rules(R"(version = 1
-      protected = [{prefix = "198.51.100.0/24"}, {prefix = "198.51.100.128/25"}])",
+      protected = [{prefix = "198.51.100.0/24"}, {prefix = "198.51.100.128/25"},
+                   {prefix = "192.0.2.0/24", diversion = "on_demand"}])",
                                                 "test")};
   Instant now = Instant() + 1h;
+  bool is_diverted = false;
   TestNode filter{0, Role::kFilter, 0b001};
   TestNode tracker{1, Role::kTracker, 0b110};
   TestNode other_tracker{2, Role::kTracker, 0b110};
@@ -92,6 +95,20 @@ TEST_F(PrefixTrafficTest, NamesOnlyThePrefixOfWhichAQuarterBypassesTheFilters) {
 TEST_F(PrefixTrafficTest, ReportsUnusedFiltersWithinTenSeconds) {
   run_for(10s, [&] { add_packets(tracker, kTapped, 100); });
   EXPECT_TRUE(compare_nodes().are_filters_unused);
+}
+
+TEST_F(PrefixTrafficTest, ExpectsAnOnDemandAddressAtTheFiltersOnlyWhileItIsDiverted) {
+  const auto mirror_packets = [&] { add_packets(tracker, kMirrored, 100, "192.0.2.7"); };
+  run_for(40s, mirror_packets, /*is_healthy=*/true);
+  const auto filter_packets = [&] {
+    mirror_packets();
+    for (const TrafficStage stage : {kReceived, kForwarded}) add_packets(filter, stage, 100, "192.0.2.7");
+  };
+  run_for(10s, filter_packets, /*is_healthy=*/true);
+  is_diverted = true;
+  run_for(40s, filter_packets, /*is_healthy=*/true);
+  run_for(10s, mirror_packets);
+  EXPECT_THAT(compare_nodes().unfiltered, ElementsAre(Field(&TrafficMismatch::prefix, "192.0.2.0/24")));
 }
 
 TEST_F(PrefixTrafficTest, ReportsForwardedPacketsThatTheMirrorLacks) {

@@ -31,6 +31,18 @@ TEST(ProtectionTest, IgnoresOldAndNegligibleFaults) {
             "Players are protected.");
 }
 
+TEST(ProtectionTest, ReportsSaturationAndWhatPreventsADiversion) {
+  EXPECT_EQ(summarize_site("{}", R"({"counters": {"uplink_saturated": {"a": 1}, "uplink_percent": {"a": 98}}})"),
+            "Players are only partly protected: the uplink a is saturated, at 98% of its capacity.");
+  EXPECT_EQ(summarize_site("{}", R"({"counters": {"on_demand_prefixes": 1, "announcing_sessions": 1,
+                                                  "uplink_saturated": {"a": 0}, "announcements": {"diversion": 3}}})"),
+            "Players are protected.");
+  EXPECT_THAT(summarize_site("{}", R"({"counters": {"on_demand_prefixes": 1}})"),
+              testing::StartsWith("Players are only partly protected: no tracker has a BGP session"));
+  EXPECT_THAT(summarize_site("{}", R"({"counters": {"undiverted_attacks": 2}})"),
+              testing::StartsWith("Players are only partly protected: some attacked targets are not diverted (2)"));
+}
+
 TEST(ProtectionTest, NamesTheWorstProblem) {
   EXPECT_EQ(summarize_site(R"({"state": "unreachable"})", R"({"disk_error_age_seconds": 1})"),
             "Players are NOT protected: no filter answers.");

@@ -92,7 +92,10 @@ class TimeoutClassUpdaterTest : public testing::Test, public AdminApi, public Wo
   bool is_bypassed() const override { return false; }
 
   // The updater calls none of these.
-  void add_route(std::string /*method*/, std::string /*path*/, HttpHandler /*handler*/) override { std::abort(); }
+  void add_route(std::string /*method*/, std::string /*path*/, RouteAccess /*access*/,
+                 HttpHandler /*handler*/) override {
+    std::abort();
+  }
   void add_monitor_route(std::string /*path*/, HttpHandler /*handler*/) override { std::abort(); }
   std::string run_request(const RequestStarter& /*start*/) override { std::abort(); }
   std::optional<replication::RuleSet> get_active_rules() override { std::abort(); }

@@ -58,8 +58,9 @@ class TrackerWorkerTest : public testing::Test, public WorkerHandle {
   TrackerWorkerTest() {
     cluster.routers = {{kRouter.address}};
     for (const NodeConfig& node : std::span(cluster.nodes).first(2)) {
+      hint_queues.push_back(&soft_state.add_worker());
       workers.push_back(std::make_unique<TrackerWorker>(
-          TrackerWorkerOptions{table, address_index, secrets, 1000}, soft_state.add_worker(),
+          TrackerWorkerOptions{table, address_index, secrets, 1000}, *hint_queues.back(),
           std::make_unique<SimulatedPort>(network, node.packet_address, view.now),
           std::make_unique<SimulatedPort>(network, node.summary_address, view.now)));
     }
@@ -98,6 +99,19 @@ class TrackerWorkerTest : public testing::Test, public WorkerHandle {
       }
     }
   }
+  /// Queues one packet for each of 100 UDP flows at an open port on the mirror of a worker.
+  void mirror_udp_packets(size_t worker_index, bool is_outbound) {
+    for (uint32_t index = 0; index < 100; ++index) {
+      const SessionKey key{Address::from_ipv4(0x0a00'0000 + index), tracker::kServer, 1, 2};
+      network[cluster.nodes[worker_index].packet_address].push_back(
+          build_datagram(tracker::make_packet(key, is_outbound)));
+    }
+  }
+  /// Runs a worker for `duration`, and returns how many hints of expected replies it has queued.
+  size_t count_hints_after(size_t worker_index, Duration duration) {
+    run_until(worker_index, duration, [] { return false; });
+    return hint_queues[worker_index]->expected_replies.read_available();
+  }
   Duration get_tcp_timeout() const {
     const auto& service = rules.find_server(tracker::kServer).policy->find_service(Transport::kTcp, 2);
     return rules.get_spec().timeouts.at(static_cast<size_t>(service.timeout_class));
@@ -113,6 +127,7 @@ class TrackerWorkerTest : public testing::Test, public WorkerHandle {
   Secrets secrets;
   TrackerSoftState soft_state{0, table};
   SimulatedPort::Network network;
+  std::vector<TrackerHintQueues*> hint_queues;
   std::vector<std::unique_ptr<TrackerWorker>> workers;
   std::function<bool()> should_continue;
   size_t queue_capacity = SIZE_MAX;
@@ -252,6 +267,41 @@ TEST_F(TrackerWorkerTest, TakesAResentSummaryForNoSecondPacket) {
   }
   EXPECT_EQ(workers[0]->get_counter(Counter::kSummariesResent), 6);
   EXPECT_EQ(submitted.size(), 0);
+}
+
+TEST_F(TrackerWorkerTest, AnswersMakeNoHintsWhileTheWorkerWithTheirCausesLags) {
+  view.usable_trackers = 0b11;
+  mirror_udp_packets(1, false);
+  mirror_udp_packets(0, true);
+  EXPECT_EQ(count_hints_after(0, 60ms), 0);
+  run_until(1, 20ms, [] { return false; });
+  EXPECT_EQ(count_hints_after(0, 40ms), 0);
+}
+
+TEST_F(TrackerWorkerTest, RequestsMakeHintsOnceTheLaggingWorkerHasReadItsMirror) {
+  view.usable_trackers = 0b11;
+  mirror_udp_packets(0, true);
+  EXPECT_EQ(count_hints_after(0, 60ms), 0);
+  run_until(1, 20ms, [] { return false; });
+  EXPECT_GT(count_hints_after(0, 1ms), 0);
+}
+
+TEST_F(TrackerWorkerTest, RequestsMakeHintsBesideATrackerOfThePreviousWireVersion) {
+  view.usable_trackers = 0b11;
+  view.is_cluster_mixed = true;
+  mirror_udp_packets(0, true);
+  EXPECT_GT(count_hints_after(0, 60ms), 0);
+}
+
+TEST_F(TrackerWorkerTest, RequestsThatAwaitedAFailedWorkerMakeHintsOnlyWhenRetransmitted) {
+  view.usable_trackers = 0b11;
+  mirror_udp_packets(0, true);
+  EXPECT_EQ(count_hints_after(0, 20ms), 0);
+  view.usable_trackers = 0b01;
+  EXPECT_EQ(count_hints_after(0, 40ms), 0);
+  EXPECT_GT(workers[0]->get_counter(Counter::kExpectedRepliesRefused), 0);
+  mirror_udp_packets(0, true);
+  EXPECT_EQ(count_hints_after(0, 40ms), 100);
 }
 
 TEST_F(TrackerWorkerTest, RetriesAFullQueueEveryMillisecondAndCountsWhatOverflows) {

@@ -9,7 +9,7 @@ namespace seawall::replication {
 namespace {
 
 /// After this long, a packet of any session with the timeout of TestCluster needs a refresh.
-constexpr Duration kRefreshDueTime = 7600ms;
+constexpr Duration kRefreshDueTime = 8s;
 
 SessionKey make_key(uint32_t index) { return {Address::from_ipv4(index + 1), Address::from_ipv4(0)}; }
 

@@ -68,6 +68,17 @@ TEST_F(StopQuorumTest, GrantedStopCountsAtTheNextPrimaryUntilItIsCancelled) {
   EXPECT_TRUE(request_stop(4));
 }
 
+TEST_F(StopQuorumTest, UnreportedGrantCountsUntilItsRequestHasTimedOut) {
+  ASSERT_TRUE(try_stop(2));
+  cluster.run_for(1s);
+  const RequestId request = cluster.start_request(3, start_stop);
+  cluster.get_node(3).replica.cancel_drain(cluster.now);
+  ASSERT_EQ(cluster.wait_for_result(request).message, "the drain was cancelled");
+  EXPECT_FALSE(request_stop(4));
+  cluster.run_for(7s);
+  EXPECT_TRUE(request_stop(4));
+}
+
 TEST_F(StopQuorumTest, GrantedStopsKeepTheActivationQuorum) {
   restart_with_filters(2);
   for (const NodeId id : {3, 2}) try_stop(id);

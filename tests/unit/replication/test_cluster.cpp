@@ -47,6 +47,7 @@ void TestNode::send(NodeId target, Channel channel, SharedBytes message) {
   }
   if (!cluster_.nodes.contains(target) || cluster_.cut_links.contains({id_, target})) return;
   TestNode& node = cluster_.get_node(target);
+  if (node.drops_batches && std::holds_alternative<Batch>(decoded)) return;
   if (std::holds_alternative<SnapshotPart>(decoded)) {
     bulk_resume_time = std::max(cluster_.now, bulk_resume_time) + part_transmission_time;
   }

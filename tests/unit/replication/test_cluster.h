@@ -89,6 +89,8 @@ class TestNode final : public Environment {
   Duration part_transmission_time{};
   /// If not zero, each live connection to this node has this rate, as TCP has on a lossy link.
   size_t received_bytes_per_second = 0;
+  /// The node receives no batch of the log, but every other message.
+  bool drops_batches = false;
   /// The node's clock is behind that of the cluster by this much.
   Duration clock_lag{};
   bool are_workers_running = true;

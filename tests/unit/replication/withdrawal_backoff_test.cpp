@@ -67,6 +67,18 @@ TEST_F(WithdrawalBackoffTest, SlowFilterWithdrawsAndItsBackoffDoublesUpToTheLimi
   EXPECT_NEAR(measure_time_until(kFilter, true) / 1ms, 500, 5);
 }
 
+TEST_F(WithdrawalBackoffTest, SlowFilterStaysOutUntilItsQueueHasDrained) {
+  backlog_ages[kFilter] = 100ms;
+  measure_time_until(kFilter, false);
+  // A starved worker reports less often than the replication thread evaluates.
+  for (Duration age = 100ms; age < 1s; age += 50ms) {
+    cluster.get_node(kFilter).replica.set_backlog_age(age, cluster.now);
+    run_for(50ms);
+    ASSERT_FALSE(is_ready(kFilter)) << age / 1ms;
+  }
+  EXPECT_LE(measure_time_until(kFilter, true), 120ms);
+}
+
 TEST_F(WithdrawalBackoffTest, FilterThatKeepsUpBySheddingStaysInUse) {
   backlog_ages[kFilter] = 99ms;
   run_for(2s);

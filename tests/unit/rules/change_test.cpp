@@ -53,6 +53,23 @@ TEST(Diff, ReportsReorderedRules) {
               ElementsAre(FieldsAre(ChangeType::kChanged, "rule order", "", ElementsAre("a, b"), ElementsAre("b, a"))));
 }
 
+TEST(Diff, ReportsTenantsOfUnchangedServers) {
+  Spec old_spec = make_spec("");
+  Spec new_spec = old_spec;
+  old_spec.customers = {{.server_name = "a", .tenant = "acme"},
+                        {.server_name = "b", .tenant = "acme"},
+                        {.server_name = "c", .tenant = "acme"}};
+  new_spec.customers = {{.server_name = "a", .tenant = "acme", .assignment_time = 5},
+                        {.server_name = "b", .tenant = "other"},
+                        {.server_name = "d", .tenant = "acme"}};
+  const auto acme_lines = ElementsAre(R"(tenant = "acme")");
+  EXPECT_THAT(
+      diff_specs(old_spec, new_spec),
+      ElementsAre(FieldsAre(ChangeType::kChanged, "customer", R"("b")", acme_lines, ElementsAre(R"(tenant = "other")")),
+                  FieldsAre(ChangeType::kAdded, "customer", R"("d")", IsEmpty(), acme_lines),
+                  FieldsAre(ChangeType::kRemoved, "customer", R"("c")", acme_lines, IsEmpty())));
+}
+
 struct ImpactCase {
   std::string old_text;
   std::string new_text;

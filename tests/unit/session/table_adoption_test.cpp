@@ -167,6 +167,26 @@ TEST_F(TableAdoptionTest, DerivedStateKeepsExtraSessionsAndThoseFromLowPorts) {
   EXPECT_TRUE(table_->find(make_test_key(kEntryCount + 48)).value().is_dirty);
 }
 
+class KeyFilterAdoptionTest : public TableAdoptionTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(HasDerivedState, KeyFilterAdoptionTest, testing::Bool());
+
+TEST_P(KeyFilterAdoptionTest, KeyFilterHidesNoSession) {
+  ASSERT_TRUE(adopt_table(GetParam() ? table_->encode_derived_state(run_in_reverse) : Bytes{}));
+  std::vector<SessionKey> keys(2 * kEntryCount);
+  std::ranges::generate(keys, [index = 0U]() mutable { return make_test_key(index++); });
+  std::vector<SessionHit> hits(keys.size());
+  std::vector<SessionHit> expected_hits(keys.size());
+  for (uint32_t step = 0; step < 2 * table_->get_partition_count(); ++step) {
+    merge_entries(kEntryCount + step, kEntryCount + step + 1);
+    if (step == table_->get_partition_count() * 3 / 2) set_clocks(120);
+    for (SessionTable* table : {table_.get(), &reference_}) ASSERT_TRUE(table->scan_next_partition());
+    table_->observe(keys, {.expects_misses = true}, hits);
+    reference_.observe(keys, {}, expected_hits);
+    ASSERT_TRUE(std::ranges::equal(hits, expected_hits, {}, &SessionHit::proof, &SessionHit::proof)) << step;
+  }
+}
+
 TEST_F(TableAdoptionTest, DerivedStateLeavesEarlierDamageToTheBackgroundScan) {
   for (size_t offset = 15; offset < 2048; offset += 16) arrays_[0][offset] ^= 1;  // In each slot's address word.
   ASSERT_TRUE(adopt_table(table_->encode_derived_state(run_in_reverse)));

@@ -27,6 +27,14 @@ void expect_no_violation(const Scenario& scenario, const std::string& fault) {
   EXPECT_FALSE(has_violation(Simulation(scenario).run_scenario().findings)) << description;
 }
 
+/// For a known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+void expect_known_late_expiry(const Scenario& scenario) {
+  Findings findings = Simulation(scenario).run_scenario().findings;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(findings.contains(Finding::kLateExpiry)), "kLateExpiry");
+  findings.erase(Finding::kLateExpiry);
+  EXPECT_FALSE(has_violation(findings)) << format_scenario(scenario);
+}
+
 /// For a seed that was found while the simulator had between 24 and 48 fault patterns.
 void expect_no_violation_with_earlier_patterns(uint64_t seed) {
   std::string previous_pattern;
@@ -74,6 +82,22 @@ TEST(Campaign, SitesKeepThePromises) {
   EXPECT_LT(result.invalid_run_count, 30);
 }
 
+// The idle timeout is 1 s. A site loads its tables after a partition, or after a power loss.
+TEST(Campaign, HoldOfASiteDoesNotIncludeItsLoad) {
+  expect_no_violation(make_campaign_scenario({.has_sites = true}, 3'501'599), "partition {1,5,6}");
+  expect_no_violation(make_campaign_scenario({.has_sites = true}, 3'502'520), "power-loss {0,3,4}");
+}
+
+// Every voter dies 4 ms after a commit, which only the filters at another site, 60 ms away, have received.
+TEST(Campaign, FilterFetchesTheLastSessionFromADistantSiteInTime) {
+  expect_no_violation(make_campaign_scenario({.has_sites = true}, 3'602'303), "power-loss {0,1,2}");
+}
+
+// While the voters restart, tracker 7 takes the log from filter 5, which then prefers that tracker again.
+TEST(Campaign, TrackerAndFilterDoNotStreamFromEachOther) {
+  expect_no_violation(make_campaign_scenario({.has_sites = true}, 4'300'038), "kill {0,1,2}");
+}
+
 // The source of a recovery loses power and its newest batches while the candidate fetches them.
 TEST(Campaign, RecoveryDoesNotWaitForASourceThatHasRestarted) {
   expect_no_violation(extend_scenario(generate_scenario(410'751), true), "power-loss {0} start=5136");
@@ -84,23 +108,64 @@ TEST(Campaign, LapsedGrantOfAStopIsDecidedAgain) {
   expect_no_violation(extend_scenario(generate_scenario(420'209), true), "lossy-links {0,1,5,6} start=5627");
 }
 
-/// Marks `seed` as expected to fail: a known issue of the README.
-void expect_known_violation(uint64_t seed) {
-  const Findings findings = Simulation(extend_scenario(generate_scenario(seed), true)).run_scenario().findings;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_violation(findings)), "has_violation");
+// One of two voters loses its disk, and the other's image has a corrupted entry.
+TEST(Campaign, SiteWhoseLastImageIsCorruptedIsRestored) {
+  expect_no_violation(extend_scenario(generate_scenario(3'703'516), true), "corrupt-table {1} start=6059");
 }
 
 // Filter 4 loses many messages from voters 0 and 1, and prefers them to voter 2, which trails them but has the session.
-TEST(Campaign, FilterWithLossyUpstreamsTakesASessionFromASlowerVoter) { expect_known_violation(401'299); }
+TEST(Campaign, FilterWithLossyUpstreamsTakesASessionFromASlowerVoter) {
+  expect_no_violation(extend_scenario(generate_scenario(401'299), true), "lossy-links {2,3,4} start=4189");
+}
 
 // The idle timeout is 1 s, and no filter is ready for 1.6 s after a power loss, so the hold starts that much later.
-TEST(Campaign, SessionExpiresWithinItsBoundAfterASlowRestartOfTheSite) { expect_known_violation(427'854); }
+TEST(Campaign, SessionExpiresWithinItsBoundFromTheEndOfASlowRestartOfTheSite) {
+  expect_no_violation(extend_scenario(generate_scenario(427'854), true), "power-loss {0,1,2,3,4,5,6}");
+}
 
-// The filters' links stall for 104 ms while they ask to stop, and the primary keeps a grant for only 100 ms.
-TEST(Campaign, GrantOfAStopOutlastsAStallOfItsLink) { expect_known_violation(449'685); }
+TEST(Campaign, SessionExpiresWithinItsBoundAfterASlowRestartOfTheSite) {
+  Scenario scenario = extend_scenario(generate_scenario(427'854), true);
+  scenario.excuses_load_duration = false;
+  expect_known_late_expiry(scenario);
+}
 
-// An entry of a lagging voter is corrupted, and that voter names a later version 2 ms afterwards.
-TEST(Campaign, CorruptedVoterThatCatchesUpNamesNoWrongVersion) { expect_known_violation(440'309); }
+// A site is killed twice with a full table. Its first filter to join announces it, which restarts the hold.
+TEST(Campaign, SessionExpiresWithinItsBoundAfterAProbationOfASite) {
+  expect_known_late_expiry(make_campaign_scenario({.has_sites = true}, 3'604'386));
+}
+
+// A site reports its last hits only after it has loaded its tables, 1.5 s after its return.
+TEST(Campaign, SessionExpiresWithinItsBoundAfterASlowReturnOfASite) {
+  expect_no_violation(make_campaign_scenario({.has_sites = true}, 3'500'213), "stall-links {0,3,4}");
+  expect_no_violation(make_campaign_scenario({.has_sites = true}, 3'503'772), "partition {0,3,4}");
+  expect_no_violation(make_campaign_scenario({.has_sites = true}, 3'601'934), "partition {0,3,4}");
+  expect_no_violation(make_campaign_scenario({.has_sites = true}, 3'605'397), "one-way {2,7,8,11}");
+}
+
+// The filters' links stall for 104 ms while they ask to stop.
+TEST(Campaign, GrantOfAStopOutlastsAStallOfItsLink) {
+  expect_no_violation(extend_scenario(generate_scenario(449'685), true), "stall-links {3,4,5} start=13362");
+}
+
+// An entry of a voter is corrupted just after it has caught up by seven ticks, which changed no digest.
+TEST(Campaign, CorruptedVoterThatCatchesUpNamesNoWrongVersion) {
+  expect_no_violation(extend_scenario(generate_scenario(440'309), true), "corrupt-table {0} start=5257");
+}
+
+// Jitter on the links between sites makes the log congested, and a sixteenth of a chunk is less than one entry.
+TEST(Campaign, CongestedLogWithSmallChunksEstablishesInTime) {
+  expect_no_violation(make_campaign_scenario({.is_extended = true, .has_sites = true}, 5568), "chunk=128");
+}
+
+// Two pushes lengthen and shorten a timeout within a second before the whole site loses power.
+TEST(Campaign, LongerTimeoutSurvivesAPowerLoss) {
+  expect_no_violation(generate_scenario(4491), "power-loss {0,1,2,3} start=3264");
+}
+
+// Filter 4 serves one router throughout, and returns to the other while that one uses only a loading filter.
+TEST(Campaign, LoadingFilterHasTimeToNoticeAReplacementAtItsRouter) {
+  expect_no_violation(extend_scenario(generate_scenario(3'303'456), true), "cut-router {2,3,4} start=12399");
+}
 
 TEST(Campaign, OutdatedVolumeThatReturnsFirstLosesNoSessionAcrossRestarts) {
   for (const uint64_t seed : {11'855, 11'893, 13'154})
@@ -182,6 +247,11 @@ TEST(Campaign, LoadingFilterStaysOutWhileAnotherMayBeServing) {
 TEST(Campaign, InsertFromBeforeAClockStopRevivesNoSession) {
   expect_no_violation(generate_scenario(10'165), "pause-with-clock {2} start=4829 duration=12944");
   expect_no_violation(generate_scenario(101'764), "pause-with-clock {0} start=4065 duration=11425");
+}
+
+// Filter 3 verifies its table in the one tick by which a corruption has extended a session there.
+TEST(Campaign, OnlyACorruptedEntryIsRevivedAfterADivergence) {
+  expect_no_violation(extend_scenario(generate_scenario(4'000'427), true), "corrupt-table {3} start=6811");
 }
 
 // A stalled link delivers old batches to voter 0 after its snapshot has started.

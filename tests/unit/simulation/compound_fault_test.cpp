@@ -46,7 +46,18 @@ TEST(CompoundFault, LastFiltersLoadInPlace) { expect_promises_kept("all-filters-
 TEST(CompoundFault, CatchUpFitsAfterAFullTableHasTurnedOver) { expect_promises_kept("table-turnover"); }
 TEST(CompoundFault, LongAbsenceRevivesNoSession) { expect_promises_kept("long-absence"); }
 TEST(CompoundFault, DamagedEntriesDoNotSpread) { expect_promises_kept("bit-flips"); }
-TEST(CompoundFault, RecoveryWaitsForAFilterThatMayBeTheLastHolder) { expect_promises_kept("last-holder"); }
+TEST(CompoundFault, RecoveryWaitsForAFilterThatMayBeTheLastHolder) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    Scenario scenario = generate_scenario(seed, "last-holder");
+    // Only a session that is still on its way to the filter has no surviving holder. It takes up to three links.
+    scenario.lost_session_age_max = 3 * scenario.link_delay_max;
+    const RunResult result = Simulation(scenario).run_scenario();
+    SCOPED_TRACE(format_scenario(scenario));
+    EXPECT_FALSE(has_violation(result.findings));
+    EXPECT_TRUE(result.ineffective_faults.empty());
+    EXPECT_FALSE(result.findings.contains(Finding::kExceptionForcedRecovery));
+  }
+}
 TEST(CompoundFault, NoFilterIsReadyAfterAPowerLossWhileOneIsMissing) {
   expect_promises_kept("power-loss-with-missing-filter", /*has_surviving_tracker=*/false);
 }

@@ -42,7 +42,7 @@ class SourceLimiterTest : public testing::Test {
   /// Each notice comes from another tracker.
   void add_notice(const SessionKey& flow, SourceEvent event = SourceEvent::kFlowProved) {
     const size_t id = notice_count_++ % 3;
-    limiters_[id].route_notice({flow, event}, contexts_[id]);
+    limiters_[id].route_notices(std::array{SourceNotice{flow, event}}, contexts_[id]);
     for (int round = 0; round < 2; ++round) exchange_reports();
   }
 

@@ -63,6 +63,29 @@ TEST(ExpectedReply, FollowsNoAnswerThatOvertakesItsCauseOrIsLate) {
   EXPECT_EQ(tracker.count_hints(), 0);
 }
 
+TEST(ExpectedReply, FloodWhoseCausesLagMakesFewHintsInFewBatchesAndSparesALightServer) {
+  TestTracker tracker(rules::parse_rules(
+      "version = 1\n[[protected]]\nprefix = '203.0.113.0/24'\nservices = ['udp/7000']", "test.toml"));
+  auto make_key = [flow_index = 0U](uint32_t host) mutable {
+    return SessionKey{Address::from_ipv4(0x0a00'0000 + ++flow_index), Address::from_ipv4(0xcb00'7100 + host), 9, 7000};
+  };
+  const Address light_server = Address::from_ipv4(0xcb00'71ff);
+  size_t hint_count = 0;
+  size_t light_hint_count = 0;
+  size_t batch_count = 0;
+  for (uint32_t millisecond = 0; millisecond < 1000; ++millisecond, tracker.now += 1ms) {
+    for (uint32_t host = 0; host < 50; ++host) tracker.mirror_udp(make_key(host), true, "02");
+    if (millisecond % 100 == 0) tracker.mirror_udp(make_key(255), true, "02");
+    const auto requests = tracker.confirmer.take_requests(tracker.now);
+    hint_count += requests.size();
+    light_hint_count += std::ranges::count(requests, light_server, &SessionKey::server);
+    batch_count += requests.empty() ? 0 : 1;
+  }
+  EXPECT_LE(hint_count, 1.5 * InitiatorDetector::kFlowsPerSecond);
+  EXPECT_LE(batch_count, 1s / InitiatorDetector::kPauseMax + 1);
+  EXPECT_EQ(light_hint_count, 10);
+}
+
 TEST(ExpectedReply, FollowsNoRetransmittedAnswerButARequestAfterALongSilence) {
   TestTracker tracker(make_spec("quake3"));
   tracker.mirror_udp(kKey, false, "01");
@@ -126,6 +149,7 @@ TEST(ExpectedReply, FollowsNoAnswerToASpoofedSegment) {
 /// Mirrors one packet of kKey under `rules`. Returns the number of hints.
 size_t mirror_flow_packet(TestTracker& tracker, const rules::RuleSet& rules, bool is_outbound) {
   const Bytes datagram = build_datagram(make_packet(kKey, is_outbound));
+  tracker.intake.set_time(tracker.now);
   const auto summaries = tracker.intake.process_datagrams(std::array{ByteView(datagram)}, &rules, {});
   tracker.confirmer.add_summaries(summaries, rules, tracker.now, false, tracker.confirmations);
   return tracker.intake.get_requests().size();
@@ -166,6 +190,42 @@ TEST(ClosedPort, UdpFlowThatTheServerStartsGetsASession) {
   tracker.mirror_udp(key, true, "00");
   tracker.mirror_exchange(key);
   EXPECT_EQ(tracker.get_level(key), ProofLevel::kWeak);
+}
+
+TEST(ClosedPort, UdpFlowThatTheServerStartsGetsASessionWheneverTheSummaryOfItsRequestArrives) {
+  constexpr int kReplyCount = 3;
+  for (const uint16_t remote_port : {uint16_t{123}, kRemotePort}) {
+    for (int earlier_reply_count = 0; earlier_reply_count <= kReplyCount; ++earlier_reply_count) {
+      TestTracker tracker(make_spec_with_closed_ports());
+      const SessionKey key{kRemote, kServer, remote_port, 40000};
+      MirrorIntake other_intake(tracker.table, tracker.address_index, tracker.counters);
+      const Bytes request = build_datagram(make_packet(key, true));
+      const auto summaries = other_intake.process_datagrams(std::array{ByteView(request)}, &tracker.rule_set, {});
+      for (int index = 0; index <= kReplyCount; ++index, tracker.now += 20ms) {
+        if (index == earlier_reply_count) {
+          tracker.confirmer.add_summaries(summaries, tracker.rule_set, tracker.now, false, tracker.confirmations);
+        }
+        if (index < kReplyCount) tracker.mirror_udp(key, false, fmt::format("{:02x}", index));
+      }
+      EXPECT_EQ(tracker.confirmations.size(), 1) << remote_port << " " << earlier_reply_count;
+    }
+  }
+}
+
+TEST(ClosedPort, AnswerToASpoofedPacketMakesNoSessionIfAnotherWorkerReceivesIt) {
+  for (const bool is_answer_first : {false, true}) {
+    TestTracker tracker(make_spec_with_closed_ports());
+    const SessionKey key{kRemote, kServer, kRemotePort, 40000};
+    MirrorIntake other_intake(tracker.table, tracker.address_index, tracker.counters);
+    const Bytes answer = build_datagram(make_packet(key, true));
+    for (int index = 0; index < 100; ++index, tracker.now += 100ms) {
+      if (index == (is_answer_first ? 1 : 0)) tracker.mirror_udp(key, false, "01");
+      tracker.confirmer.add_summaries(
+          other_intake.process_datagrams(std::array{ByteView(answer)}, &tracker.rule_set, {}), tracker.rule_set,
+          tracker.now, false, tracker.confirmations);
+    }
+    EXPECT_TRUE(tracker.confirmations.empty()) << is_answer_first;
+  }
 }
 
 // A documented limit: the mirror shows the same packets for a flow that the server starts, which the rules allow.

@@ -103,6 +103,27 @@ TEST(SummaryShedder, KeepsTheJoinsOfAPopularServerWhileTheBacklogGrows) {
   EXPECT_LT(kept_count, 2 * 190) << "the servers without sessions lose most of their flows";
 }
 
+TEST(SummaryShedder, RarelyCountsABurstOfJoinsThatSessionsCover) {
+  const rules::RuleSet rule_set(make_spec());
+  Counters counters;
+  SummaryShedder shedder(KeyedHash(HashKey{1}), counters);
+  uint32_t flow_index = 0;
+  int active_step_count = 0;
+  for (int step = 0; step < 1000; ++step) {
+    shedder.update_allowance(50ms + step * 100us, Instant(100s) + step * 1ms, {});
+    if (!shedder.is_active()) continue;
+    ++active_step_count;
+    std::vector<FlowSummary> batch(8);
+    for (FlowSummary& summary : batch)
+      summary.key = {Address::from_ipv4(++flow_index), kServer, 1, kServerPort, Transport::kTcp};
+    shedder.add_session_sample(kServer);
+    shedder.add_session_sample(kServer);
+    EXPECT_EQ(shedder.shed_summaries(batch, rule_set), batch.size());
+  }
+  EXPECT_GT(active_step_count, 0);
+  EXPECT_LT(active_step_count, 200);
+}
+
 TEST(SummaryShedder, CompletesAnEchoWhoseFirstPacketWasShedButNoneWithoutAFirstPacket) {
   TestTracker tracker(make_spec("ddnet"));
   SummaryShedder shedder(tracker.table.get_key_hash(), tracker.counters);

@@ -53,6 +53,7 @@ struct TestTracker {
 
   void mirror_datagrams(std::span<const ByteView> datagrams) {
     const size_t old_count = confirmations.size();
+    intake.set_time(now);
     confirmer.add_summaries(intake.process_datagrams(datagrams, &rule_set, {}), rule_set, now, is_late, confirmations);
     if (!establishes) return;
     for (const Confirmation& confirmation : std::span(confirmations).subspan(old_count)) {

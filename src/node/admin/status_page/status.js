@@ -11,6 +11,17 @@ function createElement(tag, text, className = "") {
   return Object.assign(document.createElement(tag), {textContent: text ?? "–", className});
 }
 
+/** Replaces only the nodes that differ, so that a refresh keeps the user's selection in the others. */
+function updateChildren(parent, children) {
+  children.forEach((child, index) => {
+    const current = parent.childNodes[index];
+    if (!current) parent.append(child);
+    else if (!current.cloneNode().isEqualNode(child.cloneNode())) current.replaceWith(child);
+    else updateChildren(current, [...child.childNodes]);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
 const formatCount = (value) => value == null ? null : Math.round(value).toLocaleString("en-US");
 const sumValues = (items, getValue) => items.reduce((sum, item) => sum + (getValue(item) ?? 0), 0);
 
@@ -32,9 +43,10 @@ function renderTable(id, columns, items) {
   };
   const table = document.getElementById(id);
   table.parentElement.hidden = items.length === 0;
-  table.replaceChildren(
-      createRow(columns.map(([title, , style]) => createElement("th", title, getClass(style)))),
-      ...items.map((item) => createRow(columns.map((column) => createCell(column, item)))));
+  updateChildren(table, [
+    createRow(columns.map(([title, , style]) => createElement("th", title, getClass(style)))),
+    ...items.map((item) => createRow(columns.map((column) => createCell(column, item)))),
+  ]);
 }
 
 /** Returns the increase per second of a counter since the previous status of the same process, or null. */
@@ -67,19 +79,20 @@ function recordFilterProcesses(filters) {
   }
 }
 
-function renderCounters(id, title, rows) {
+function renderCounters(id, title, rows, ...otherColumns) {
   renderTable(id, [
     [title, (row) => row.label, "text"],
     ["Packets/s", (row) => formatCount(row.rate), "number"],
     ["Total", (row) => formatCount(row.total), "number"],
+    ...otherColumns,
   ], rows);
 }
 
 function renderProtection({level, summary, problems}) {
   const line = document.getElementById("protection");
   if (line.textContent !== summary) Object.assign(line, {textContent: summary, className: level});
-  document.getElementById("problems").replaceChildren(
-      ...problems.slice(1).map((problem) => createElement("li", problem.text, problem.level)));
+  updateChildren(document.getElementById("problems"),
+                 problems.slice(1).map((problem) => createElement("li", problem.text, problem.level)));
   document.title = `Seawall: ${level}`;
 }
 
@@ -107,8 +120,10 @@ function renderTotals(nodes, filters) {
     "Sessions": formatCount(Math.max(...nodes.map((node) => node.session_count ?? 0))),
     "Filters ready": countReady("filter"),
     "Trackers ready": countReady("tracker"),
+    "Primary": nodes.find((node) => node.is_primary)?.name ?? "none",
+    "Rule version": Math.max(...nodes.map((node) => node.active_rule_version ?? 0)) || null,
   };
-  document.getElementById("totals").replaceChildren(...Object.entries(totals).map(([title, value]) => {
+  updateChildren(document.getElementById("totals"), Object.entries(totals).map(([title, value]) => {
     const tile = document.createElement("div");
     tile.append(createElement("dt", title), createElement("dd", value));
     return tile;
@@ -168,12 +183,12 @@ function renderAttacks(attacks, activeCount, filters) {
     ["New sessions", (attack) => formatJoins(attack.joins)],
   ], attacks ?? []);
   const line = document.getElementById("attack-summary");
-  line.textContent = summary;
+  updateChildren(line, [new Text(summary)]);
   if (!isMeasured) line.parentElement.hidden = false;
   document.getElementById("attacks").hidden = !attacks?.length;
 }
 
-function renderDrops(filters) {
+function renderDrops(filters, descriptions = {}) {
   const drops = ["challenged", "answered"].map((name) => sumCounter(name, filters, (counters) => counters[`packets_${name}`] ?? 0));
   for (const [counter, suffix] of [["dropped", ""], ["would_drop", " (observe mode: forwarded)"]]) {
     const reasons = [...filterProcesses.values()].flatMap((node) => Object.keys(node.counters[counter] ?? {}));
@@ -182,7 +197,8 @@ function renderDrops(filters) {
     }
   }
   drops.sort((left, right) => right.rate - left.rate || right.total - left.total);
-  renderCounters("drops", "Reason", drops.filter((drop) => drop.total > 0));
+  renderCounters("drops", "Reason", drops.filter((drop) => drop.total > 0),
+                 ["Meaning", (drop) => descriptions[drop.label.split(" ")[0]], "text meaning"]);
 }
 
 async function refreshPage(previousNodes) {
@@ -190,7 +206,7 @@ async function refreshPage(previousNodes) {
   try {
     const response = await fetch("v1/site", {cache: "no-store", signal: AbortSignal.timeout(5000)});
     if (!response.ok) throw new Error(`HTTP status ${response.status}`);
-    const {nodes, protection, attacks, active_attack_count: activeAttackCount} = await response.json();
+    const {nodes, protection, attacks, active_attack_count: activeAttackCount, reasons} = await response.json();
     const current = nodes.map((node) => ({...node, previous: previousNodes.find(({name}) => name === node.name)}));
     const filters = current.filter((node) => node.role === "filter" && node.counters);
     recordFilterProcesses(filters);
@@ -199,7 +215,7 @@ async function refreshPage(previousNodes) {
     renderTotals(current, filters);
     renderAttacks(attacks, activeAttackCount, filters);
     renderNodes(current);
-    renderDrops(filters);
+    renderDrops(filters, reasons);
     connection.textContent = `Updated ${new Date().toLocaleTimeString()}`;
     previousNodes = nodes;
   } catch (error) {

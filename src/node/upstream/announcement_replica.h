@@ -1,0 +1,52 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <mutex>
+#include <thread>
+
+#include "node/admin/admin_api.h"
+#include "node/upstream/announcement.h"
+
+namespace seawall::upstream {
+
+WallTime read_wall_time();
+
+/// A tracker's copy of the announcements. It uses only the admin API, so it needs no quorum: a change is sent to every
+/// tracker at once, and each tracker fetches the voters' copies every second. Any thread may call its methods.
+class AnnouncementReplica {
+ public:
+  /// Adds the routes /v1/upstream/records. `on_change` runs on any thread, after a merge has changed the set.
+  AnnouncementReplica(AdminApi& api, std::function<void()> on_change);
+
+  void start();
+  /// Returns once the set is on disk.
+  void stop() { thread_ = {}; }
+
+  std::shared_ptr<const AnnouncementSet> get_set() const;
+  /// False until the other voters have been asked once, because the copy on disk may be outdated.
+  bool is_synchronized() const { return is_synchronized_; }
+  /// Merges `draft`. Unless that only renews announcements, sends it to the other trackers, and returns how many voters
+  /// did not confirm.
+  size_t publish_set(const AnnouncementSet& draft);
+  uint64_t get_disk_error_count() const { return disk_error_count_; }
+
+ private:
+  /// Returns whether an announcement has started or ended, or a command has changed it.
+  bool merge_announcements(const std::vector<Announcement>& announcements);
+  void load_file();
+  void fetch_records();
+  void save_file();
+
+  AdminApi& api_;
+  std::function<void()> on_change_;
+  std::filesystem::path path_;
+  mutable std::mutex mutex_;  ///< Guards the next member.
+  std::shared_ptr<const AnnouncementSet> set_ = std::make_shared<AnnouncementSet>();
+  std::atomic<bool> is_synchronized_ = false;
+  std::atomic<uint64_t> disk_error_count_ = 0;
+  uint64_t saved_digest_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace seawall::upstream

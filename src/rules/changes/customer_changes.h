@@ -1,0 +1,35 @@
+/// How edits change tenants, customer rules and tokens, and how pushes leave them alone.
+#pragma once
+
+#include "rules/changes/change_request.h"
+
+namespace seawall::rules {
+
+/// What a server edit does to Spec::customers.
+struct CustomerPlan {
+  /// The new record of each name that changes. One without a tenant and without rules ends.
+  std::vector<Customer> customers;
+  size_t tenant_change_count = 0;
+  std::vector<std::string> notes;
+  std::vector<std::string> hazards;
+
+  void apply_to(Spec& spec) const;
+};
+
+/// `plan` is that of `edit`, which makes `version` at `now`. Throws an Error if a tenant could get a server that was
+/// not meant for it.
+CustomerPlan plan_customer_changes(const Spec& spec, const ServerEdit& edit, const ServerEditPlan& plan,
+                                   uint64_t version, int64_t now);
+
+/// Returns the record that `setting` makes of its server's, without the rules that have expired at `now`. Its
+/// `rules_version` is still the old one. Throws an Error if the server is unknown or another tenant's.
+Customer make_customer_record(const Spec& spec, const SetCustomerRules& setting, int64_t now);
+/// Returns the records that have a rule which has expired at `now`, without those rules.
+CustomerPlan plan_customer_expiry(const Spec& spec, uint64_t version, int64_t now);
+
+/// Gives `file` the customers, their servers and the tokens of `current`.
+void keep_customers(const Spec& current, Spec& file, std::vector<std::string>& notes);
+/// Throws an Error if a customer's servers differ in `merged`, as when the file gives their ports to another server.
+void require_same_customer_servers(const Spec& current, const Spec& merged);
+
+}  // namespace seawall::rules

@@ -1,0 +1,55 @@
+/// The part of a rule set that only the admin API changes. A push or a rollback copies it from the current set.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "config/scope.h"
+
+namespace seawall::rules {
+
+struct Spec;
+
+/// The tenant and the customer rules of all listed servers with one name. It ends with the last of them.
+struct Customer {
+  std::string server_name;
+  std::string tenant;  ///< Empty if the server has only rules.
+  /// When the server got its tenant or last gained a port, in seconds since 1970. Earlier traffic of its ports may have
+  /// been another tenant's.
+  int64_t assignment_time = 0;
+  uint64_t rules_version = 0;  ///< The version that last changed the rules or the tenant.
+  /// From encode_customer_rules. An edit thus neither decodes nor compiles the rules of other servers.
+  Bytes encoded_rules;
+  std::optional<int64_t> expiry_time;  ///< The earliest among those rules.
+
+  bool operator==(const Customer&) const = default;
+};
+
+/// A named credential of the admin API.
+struct ApiToken {
+  std::string name;
+  Bytes hash;  ///< SHA-256 of the token's text.
+  ScopeSet scopes = 0;
+  std::string tenant;  ///< Empty for a token of the whole site.
+  int64_t creation_time = 0;
+  std::optional<int64_t> expiry_time;
+
+  bool operator==(const ApiToken&) const = default;
+};
+
+/// Returns null if the servers named `server_name` have neither a tenant nor customer rules.
+const Customer* find_customer(const Spec& spec, std::string_view server_name);
+/// Returns an empty text if the servers named `server_name` have no tenant.
+std::string_view get_tenant(const Spec& spec, std::string_view server_name);
+const ApiToken* find_token(const Spec& spec, std::string_view name);
+
+void validate_token(const ApiToken& token);
+/// Throws an Error unless the customers and the tokens of `spec` are valid. Their rules are validated when decoded.
+void validate_customers(const Spec& spec);
+
+}  // namespace seawall::rules

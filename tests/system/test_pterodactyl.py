@@ -1,0 +1,126 @@
+"""`seawall sync pterodactyl` against a mock of the panel."""
+
+import json
+from collections.abc import Iterator
+
+import pytest
+from mock_panel import KEY, MockPanel, Reply, format_error, run_mock_panel
+from probe_network import SERVER, SERVER_PORT, Network
+
+OTHER_ADDRESS = "198.51.100.8"
+
+
+@pytest.fixture
+def panel() -> Iterator[MockPanel]:
+    with run_mock_panel() as panel:
+        yield panel
+
+
+def sync_panel(cluster, panel: MockPanel, *arguments: str, key: str = KEY, expected_exit_code: int = 0):
+    key_path = cluster.directory / "panel.key"
+    key_path.write_text(f"\ufeff{key}\r\n")
+    options = ("--key-file", key_path, "--name", "Panel", *arguments)
+    return cluster.run("sync", "pterodactyl", panel.url, *options, expected_exit_code=expected_exit_code)
+
+
+def list_servers(cluster) -> dict[str, tuple[str | None, dict[str, list[str]]]]:
+    """Returns the tenant, and the services by address, of each server."""
+    _, body = cluster.send_admin_request("tracker-1", "GET", "/v1/servers?limit=1000")
+    return {
+        server["name"]: (server["tenant"], {entry["address"]: entry["services"] for entry in server["addresses"]})
+        for server in json.loads(body)["servers"]
+    }
+
+
+def list_services(ports: object) -> list[str]:
+    return [f"tcp/{ports}", f"udp/{ports}"]
+
+
+def test_servers_follow_the_panel(cluster, panel):
+    cluster.run("rules", "add-server", SERVER, "tcp/22", "udp/30000", "--name", "own")
+    panel.put_server(1, f"{SERVER}:{SERVER_PORT}", user=7, egg=3)
+    panel.put_server(2, f"{SERVER}:27015", f"{SERVER}:27016", f"{OTHER_ADDRESS}:9987", user=8)
+    panel.put_server(3, "0.0.0.0:30000", alias=SERVER)
+    panel.put_server(4, "10.0.0.1:7777", alias="play.example.com")
+    result = sync_panel(cluster, panel, "--profile", "3=udp:minecraft")
+    assert "Skipping 1 servers" in result.stderr and "00000003.panel lacks the ports that stay with" in result.stderr
+    assert list_servers(cluster) == {
+        "own": (None, {SERVER: ["tcp/22", "udp/30000"]}),
+        "00000001.panel": ("user-7.panel", {SERVER: ["tcp/25565", "udp/25565:minecraft"]}),
+        "00000002.panel": ("user-8.panel", {SERVER: list_services("27015-27016"), OTHER_ADDRESS: list_services(9987)}),
+        "00000003.panel": ("user-1.panel", {SERVER: ["tcp/30000"]}),
+        "node-1.panel": (None, {SERVER: ["tcp/2022", "tcp/8080"], OTHER_ADDRESS: ["tcp/22", "tcp/2022", "tcp/8080"]}),
+    }
+    with Network(cluster) as network:
+        network.establish_session(40000)
+    assert json.loads(sync_panel(cluster, panel, "--json").stdout)["changed"] is False
+
+    rules = {"rules": [{"action": "deny", "source": ["192.0.2.0/24"]}]}
+    for name in ("00000001.panel", "00000002.panel"):
+        assert cluster.send_admin_request("tracker-1", "PUT", f"/v1/servers/{name}/rules", rules)[0] == 200
+    # A transfer, a new owner who takes the port that the transfer frees, and a deletion.
+    panel.put_server(1, f"{OTHER_ADDRESS}:{SERVER_PORT}", user=7, egg=3)
+    panel.put_server(2, f"{SERVER}:{SERVER_PORT}", user=9)
+    del panel.servers[3]
+    sync_panel(cluster, panel, "--node-address", "1=198.51.100.9")
+    servers = list_servers(cluster)
+    assert servers["00000001.panel"] == ("user-7.panel", {OTHER_ADDRESS: ["tcp/25565", "udp/25565:minecraft"]})
+    assert servers["00000002.panel"] == ("user-9.panel", {SERVER: list_services(SERVER_PORT)})
+    assert servers["00000004.panel"][1] == {"198.51.100.9": list_services(7777)}
+    assert "00000003.panel" not in servers and "own" in servers
+    replies = (cluster.send_admin_request("tracker-1", "GET", f"/v1/servers/0000000{i}.panel/rules") for i in (1, 2))
+    assert [len(json.loads(body)["rules"]) for _, body in replies] == [1, 0]
+
+
+def test_an_incomplete_reply_removes_nothing(cluster, panel):
+    for server_id in range(1, 251):
+        panel.put_server(server_id, f"{SERVER}:{20000 + server_id}")
+    statuses = [429]
+    panel.edit_reply = lambda target, reply: format_error(statuses.pop()) if "page=2" in target and statuses else reply
+    sync_panel(cluster, panel)
+    expected_servers = list_servers(cluster)
+    assert len(expected_servers) == 251 and not statuses
+
+    def drop_item(reply: Reply) -> Reply:
+        page = json.loads(reply[1])
+        return 200, json.dumps(page | {"data": page["data"][1:]}).encode()
+
+    del panel.servers[250]
+    for faulty_target, make_fault, message in (
+        ("page=2", lambda _: format_error(500), "HTTP status 500"),
+        ("page=2", lambda reply: (200, reply[1][:-20]), "not complete JSON"),
+        ("page=2", drop_item, "99 items instead of 100"),
+        ("page=3", lambda _: (200, b'{"object": "list", "data": []}'), "'meta' not found"),
+        ("servers", lambda _: (200, b"<html>Log in</html>"), "check that the URL"),
+        ("uuidShort", lambda _: format_error(404), "HTTP status 404"),
+        ("nodes", lambda _: format_error(403), "let it read servers, allocations and nodes"),
+    ):
+        panel.edit_reply = lambda target, reply, part=faulty_target, make=make_fault: (
+            make(reply) if part in target else reply
+        )
+        error = sync_panel(cluster, panel, "--confirm", expected_exit_code=1).stderr
+        assert message in error and "hunter2" not in error and KEY not in error
+    panel.edit_reply = lambda _target, reply: reply
+    assert "does not accept the key" in sync_panel(cluster, panel, key="ptlc_1", expected_exit_code=1).stderr
+    panel.may_read_allocations = False
+    assert "without its allocations" in sync_panel(cluster, panel, expected_exit_code=1).stderr
+    assert list_servers(cluster) == expected_servers
+
+    # A deletion and a creation after the first page keep the total, and hide server 101 from the second.
+    def shift_pages(_target: str, reply: Reply) -> Reply:
+        if panel.servers.pop(1, None):
+            panel.put_server(251, f"{SERVER}:20251")
+        return reply
+
+    panel.may_read_allocations, panel.edit_reply = True, shift_pages
+    sync_panel(cluster, panel)
+    assert set(list_servers(cluster)) ^ set(expected_servers) == {f"{250:08x}.panel", f"{251:08x}.panel"}
+
+
+def test_an_allocation_takes_no_port_of_its_node(cluster, panel):
+    panel.put_server(1, f"{SERVER}:2022")
+    assert "00000001.panel lacks the ports that stay with" in sync_panel(cluster, panel).stderr
+    assert list_servers(cluster) == {
+        "00000001.panel": ("user-1.panel", {SERVER: ["udp/2022"]}),
+        "node-1.panel": (None, {SERVER: ["tcp/22", "tcp/2022", "tcp/8080"]}),
+    }

@@ -1,0 +1,98 @@
+#include <gtest/gtest.h>
+
+#include "replication/model/timing.h"
+#include "tests/unit/replication/test_cluster.h"
+
+namespace seawall::replication {
+namespace {
+
+constexpr NodeId kFilter = 3;
+constexpr std::array<NodeId, 3> kOtherFilters{4, 5, 6};
+
+class OverloadedFilterTest : public testing::Test {
+ protected:
+  TestNode& start_cluster() {
+    cluster.options.max_sessions = 200'000;
+    cluster.keeps_images = false;
+    cluster.start_all();
+    cluster.run_for(1s);
+    return cluster.get_node(kFilter);
+  }
+
+  /// Every message to kFilter waits in one queue, as when its replication thread is too slow.
+  void delay_input(Duration delay) {
+    cluster.get_extra_delay = [delay](NodeId /*source*/, NodeId target) { return target == kFilter ? delay : 0ms; };
+  }
+
+  void kill_other_filters() {
+    for (const NodeId id : kOtherFilters) cluster.kill_node(id);
+  }
+
+  /// Inserts sessions, and plays the router, until kFilter's `is_serving` is `expected` or `timeout` has passed.
+  [[nodiscard]] bool wait_for_serving(bool expected, Duration timeout, size_t sessions_per_step = 1) {
+    for (const Instant deadline = cluster.now + timeout; cluster.now < deadline;) {
+      filter.routing = filter.lease.is_serving ? kRouted : kUnrouted;
+      const bool is_query_answered = filter.lease.is_displaced && cluster.nodes.contains(kOtherFilters[0]);
+      filter.routing.routers_with_other_filter = is_query_answered ? 1 : 0;
+      cluster.insert_sessions(sessions_per_step, ProofLevel::kStrong);
+      if (filter.lease.is_serving == expected) return true;
+    }
+    return false;
+  }
+
+  TestCluster cluster{3, 4};
+  TestNode& filter = start_cluster();
+};
+
+TEST_F(OverloadedFilterTest, StaysOutWhileItsInputIsLate) {
+  delay_input(2s);
+  ASSERT_TRUE(wait_for_serving(false, 2s + kResponseTimeout + kDiscoveryTime));
+  EXPECT_FALSE(wait_for_serving(true, 3s));
+  delay_input(0s);
+  EXPECT_TRUE(wait_for_serving(true, 3s));
+}
+
+TEST_F(OverloadedFilterTest, StaysOutWhileItAppliesTheLogTooSlowly) {
+  filter.received_bytes_per_second = 50'000;
+  ASSERT_TRUE(wait_for_serving(false, 2s, 1000));
+  EXPECT_FALSE(wait_for_serving(true, 3s, 1000));
+}
+
+TEST_F(OverloadedFilterTest, WithdrawsIfOnlyVotersAnswerInTime) {
+  for (const NodeId id : kOtherFilters) cluster.cut_link(kFilter, id);
+  filter.drops_batches = true;
+  ASSERT_TRUE(wait_for_serving(false, kResponseTimeout + kDiscoveryTime));
+  EXPECT_FALSE(wait_for_serving(true, 2s));
+  filter.drops_batches = false;
+  EXPECT_TRUE(wait_for_serving(true, 1s));
+}
+
+TEST_F(OverloadedFilterTest, ReturnsWhenTheOtherFiltersDie) {
+  delay_input(2s);
+  ASSERT_TRUE(wait_for_serving(false, 3s));
+  ASSERT_FALSE(wait_for_serving(true, 1s));
+  kill_other_filters();
+  EXPECT_TRUE(wait_for_serving(true, kPeerTimeout));
+  EXPECT_FALSE(wait_for_serving(false, 3s));
+}
+
+TEST_F(OverloadedFilterTest, StaysInUseWithoutAReplacement) {
+  kill_other_filters();
+  delay_input(300ms);
+  EXPECT_FALSE(wait_for_serving(false, 3s));
+}
+
+TEST_F(OverloadedFilterTest, StaysInUseIfLateRepliesNameFiltersThatHaveDied) {
+  delay_input(2s);
+  ASSERT_FALSE(wait_for_serving(false, 1s));
+  kill_other_filters();
+  EXPECT_FALSE(wait_for_serving(false, 4s));
+}
+
+TEST_F(OverloadedFilterTest, StaysInUseWhileItLacksNoSession) {
+  delay_input(2s);
+  EXPECT_FALSE(wait_for_serving(false, 5s, 0));
+}
+
+}  // namespace
+}  // namespace seawall::replication
