@@ -56,10 +56,13 @@ void require_supported_releases(const UpgradePlan& plan, const NodeStatuses& nod
 
 std::optional<std::string> check_active_rules(const ClusterDirectory& directory, const AdminClient& ready_node,
                                               const UpgradeStep& step, Duration timeout) {
-  if (step.rule_format == 2) {  // Known also for a build that a restart command installs.
+  // Known also for a build that a restart command installs.
+  if (step.rule_format > kUnsupportedRuleFormat && step.rule_format < rules::kRuleFormatVersion) {
     const std::string encoded = ready_node.send_request({.path = "/v1/rules", .query = {{"format", "binary"}}});
-    if (const auto feature = rules::find_format3_feature(rules::decode(to_byte_view(encoded))))
-      return fmt::format("the target of {} is commit 6a3d1eb, which cannot read {}", step.name, *feature);
+    if (const auto feature = rules::find_unreadable_feature(rules::decode(to_byte_view(encoded)), step.rule_format)) {
+      return fmt::format("the target of {} is {}, which cannot read {}", step.name,
+                         rules::get_release_name(step.rule_format), *feature);
+    }
   }
   // Every build reads a set of format 1. Without --json, commit 6a3d1eb prints the node's text and does not parse it.
   if (step.binary.empty() || ready_node.get_json("/v1/rules/history").at("format2_feature").is_null() ||

@@ -117,7 +117,7 @@ json wait_for_ready_nodes(const ClusterConfig& config, const Secrets& secrets, D
 /// No node runs in an operator's directory or its bundles, so their permits would outlast the first start.
 void remove_used_permits(const ClusterDirectory& directory, uint64_t cluster_id, const json& nodes) {
   const auto has_started = [](const json& node) {  // A node of wire version 2 answers for any cluster_id.
-    return node["state"] == "ready" && node.value("cluster_wire_version", 0) > replication::kPreviousWireFormatVersion;
+    return node["state"] == "ready" && node.value("cluster_wire_version", 0) > replication::kOldestWireFormatVersion;
   };
   try {
     if (std::ranges::any_of(nodes, has_started)) remove_bootstrap_permits(directory, cluster_id);

@@ -24,11 +24,12 @@ constexpr size_t kWriteSize = size_t{256} << 10;
 
 void encrypt_messages(const std::vector<replication::SharedBytes>& messages, replication::Channel channel,
                       PeerSession& session) {
+  const uint8_t wire_version = session.get_wire_version();
   for (const replication::SharedBytes& message : messages) {
     // Soft state has an encoding of its own, whose unknown types are ignored.
-    if (session.has_wire_version_3() || channel == replication::Channel::kSoftState) {
+    if (channel == replication::Channel::kSoftState) {
       session.write_message(*message);
-    } else if (const replication::SharedBytes downgraded = replication::downgrade_message(message)) {
+    } else if (const replication::SharedBytes downgraded = replication::downgrade_message(message, wire_version)) {
       session.write_message(*downgraded);
     }
   }

@@ -39,7 +39,7 @@ const BIO_METHOD* get_output_method() {
 }  // namespace
 
 static void configure_negotiation(SSL_CTX* context) {
-  static const ByteView kProtocols = to_byte_view("\x09seawall/3\x09seawall/2");
+  static const ByteView kProtocols = to_byte_view("\x09seawall/4\x09seawall/3\x09seawall/2");
   SSL_CTX_set_alpn_protos(context, kProtocols.data(), kProtocols.size());
   const auto select_protocol = [](SSL*, const uint8_t** selected, uint8_t* selected_size, const uint8_t* offered,
                                   unsigned offered_size, void*) {
@@ -57,7 +57,9 @@ static std::string_view get_selected_protocol(const SSL* tls) {
   return to_string_view({protocol, protocol_size});
 }
 
-bool PeerSession::has_wire_version_3() const { return get_selected_protocol(tls_.get()) == "seawall/3"; }
+uint8_t PeerSession::get_wire_version() const {
+  return static_cast<uint8_t>(get_selected_protocol(tls_.get()).back() - '0');
+}
 
 void PeerSession::configure_context(SSL_CTX* context) {
   // These callbacks imply SHA-256 in TLS 1.3. The key exchange still adds ECDHE, for forward secrecy.

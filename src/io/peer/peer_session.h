@@ -48,8 +48,9 @@ class PeerSession {
   /// Returns the next message once all of it has arrived.
   std::optional<Bytes> read_message();
 
-  /// After the handshake: returns false if the peer reads only wire version 2. The negotiation is TLS ALPN (RFC 7301).
-  bool has_wire_version_3() const;
+  /// After the handshake: returns the highest wire version that both sides read. The negotiation is TLS ALPN (RFC
+  /// 7301).
+  uint8_t get_wire_version() const;
 
   void write(ByteView plaintext);
   /// Small messages share a TLS record, so they reach the output only with flush_messages.

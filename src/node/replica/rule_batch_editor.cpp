@@ -69,7 +69,9 @@ replication::RuleEditOutcome RuleBatchEditor::apply_batch(const RuleEditBatch& b
     }
     rules::RuleEditor& editor = editor_.value();
     editor.raise_version(batch.version_min);
-    editor.set_has_previous_release(batch.has_previous_release);
+    // Each release reads the rule formats up to the number of its wire version.
+    static_assert(rules::kRuleFormatVersion == replication::kWireFormatVersion);
+    editor.set_format_max(batch.cluster_wire_version);
     replication::RuleEditOutcome outcome{.batch_id = batch.id, .results = apply_edits(batch, now, editor)};
     if (editor.get_spec().version == base.id.version) return outcome;
     edited_rules_ = encode_edited_rules(editor);

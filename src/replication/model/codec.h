@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <boost/pfr/core.hpp>
 #include <cstring>
@@ -12,10 +13,10 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "replication/model/added_field.h"
 #include "replication/model/options.h"
 #include "replication/model/roster.h"
 #include "replication/model/rule_set.h"
-#include "replication/model/version_3_field.h"
 
 namespace seawall::replication {
 
@@ -31,7 +32,8 @@ class Encoder {
   explicit Encoder(Bytes& output, uint8_t wire_version = kWireFormatVersion)
       : writer_(output), wire_version_(wire_version) {}
 
-  [[nodiscard]] bool has_version_3_field() const { return has_version_3_field_; }
+  /// Returns the lowest wire version that has every field written so far.
+  [[nodiscard]] uint8_t get_required_wire_version() const { return required_wire_version_; }
   void flush() { writer_.write_raw({pending_.data(), std::exchange(pending_size_, 0)}); }
 
   template <typename T>
@@ -60,10 +62,10 @@ class Encoder {
     write(value.has_value());
     if (value) write(*value);
   }
-  template <typename T>
-  void write(const Version3Field<T>& value) {
-    if (wire_version_ < kWireFormatVersion) return;
-    has_version_3_field_ = true;
+  template <uint8_t FirstWireVersion, typename T>
+  void write(const AddedField<FirstWireVersion, T>& value) {
+    if (wire_version_ < FirstWireVersion) return;
+    required_wire_version_ = std::max(required_wire_version_, FirstWireVersion);
     write(static_cast<const std::optional<T>&>(value));
   }
   template <typename T, size_t Size>
@@ -89,7 +91,7 @@ class Encoder {
   std::array<uint8_t, 256> pending_{};
   size_t pending_size_ = 0;
   uint8_t wire_version_;
-  bool has_version_3_field_ = false;
+  uint8_t required_wire_version_ = kOldestWireFormatVersion;
 };
 
 /// Reads what Encoder wrote from untrusted input, and throws DecodeError. A ByteView points into the input. Each
@@ -122,9 +124,9 @@ class Decoder {
   void read(std::optional<T>& value) {
     if (reader_.read<bool>()) read(value.emplace());
   }
-  template <typename T>
-  void read(Version3Field<T>& value) {
-    if (wire_version_ == kWireFormatVersion) read(static_cast<std::optional<T>&>(value));
+  template <uint8_t FirstWireVersion, typename T>
+  void read(AddedField<FirstWireVersion, T>& value) {
+    if (wire_version_ >= FirstWireVersion) read(static_cast<std::optional<T>&>(value));
   }
   template <typename T, size_t Size>
   void read(std::array<T, Size>& values) {

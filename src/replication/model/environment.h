@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "replication/model/options.h"
 #include "replication/model/roster.h"
 #include "replication/model/rule_set.h"
 #include "replication/model/status.h"
@@ -42,7 +43,7 @@ struct RuleEditBatch {
   uint64_t version_min = 0;  ///< If the base's version is lower, its content takes this number before the edits apply.
   std::vector<SharedBytes> edits;
   uint64_t active_version = 0;  ///< Below the base's version if the batch replaces a set that cannot be activated.
-  bool has_previous_release = false;  ///< A node uses kPreviousWireFormatVersion.
+  uint8_t cluster_wire_version = kWireFormatVersion;  ///< The lowest of any node.
 };
 
 struct RuleEditOutcome {

@@ -14,30 +14,33 @@ static constexpr NodeKind get_last_value(NodeKind /*tag*/) { return NodeKind::kF
 static constexpr RequestOutcome get_last_value(RequestOutcome /*tag*/) { return RequestOutcome::kUnavailable; }
 static constexpr SubmitKind get_last_value(SubmitKind /*tag*/) { return SubmitKind::kAdopted; }
 
-static bool has_version_2_kind(const Message& message) {
-  constexpr size_t kLastKind = 22;
-  static_assert(std::is_same_v<std::variant_alternative_t<kLastKind, Message>, ExtraSessionPart>);
-  return message.index() <= kLastKind;
+/// Returns the lowest wire version that has the kind of `message`.
+static uint8_t get_kind_wire_version(const Message& message) {
+  constexpr size_t kLastVersion2Kind = 22;
+  constexpr size_t kLastVersion3Kind = 24;
+  static_assert(std::is_same_v<std::variant_alternative_t<kLastVersion2Kind, Message>, ExtraSessionPart>);
+  static_assert(std::is_same_v<std::variant_alternative_t<kLastVersion3Kind, Message>, RosterResponse>);
+  if (message.index() <= kLastVersion2Kind) return 2;
+  return message.index() <= kLastVersion3Kind ? 3 : 4;
 }
 
-void append_message(const Message& message, Bytes& output) {
+static void append_message(const Message& message, uint8_t wire_version, Bytes& output) {
   const size_t version_offset = output.size();
-  Encoder encoder(output);
-  encoder.write(kPreviousWireFormatVersion);
+  Encoder encoder(output, wire_version);
+  encoder.write(wire_version);
   encoder.write(message);
   encoder.flush();
-  if (encoder.has_version_3_field() || !has_version_2_kind(message)) output[version_offset] = kWireFormatVersion;
+  output[version_offset] = std::max(encoder.get_required_wire_version(), get_kind_wire_version(message));
 }
 
-SharedBytes downgrade_message(const SharedBytes& encoded) {
-  if (encoded->front() <= kPreviousWireFormatVersion) return encoded;
+void append_message(const Message& message, Bytes& output) { append_message(message, kWireFormatVersion, output); }
+
+SharedBytes downgrade_message(const SharedBytes& encoded, uint8_t wire_version) {
+  if (encoded->front() <= wire_version) return encoded;
   const Message message = decode_message(*encoded);
-  if (!has_version_2_kind(message)) return nullptr;
+  if (get_kind_wire_version(message) > wire_version) return nullptr;
   auto downgraded = std::make_shared<Bytes>();
-  Encoder encoder(*downgraded, kPreviousWireFormatVersion);
-  encoder.write(kPreviousWireFormatVersion);
-  encoder.write(message);
-  encoder.flush();
+  append_message(message, wire_version, *downgraded);
   return downgraded;
 }
 

@@ -8,10 +8,10 @@
 #include <variant>
 #include <vector>
 
+#include "replication/model/added_field.h"
 #include "replication/model/environment.h"
 #include "replication/model/records.h"
 #include "replication/model/state.h"
-#include "replication/model/version_3_field.h"
 
 namespace seawall::replication {
 
@@ -306,7 +306,7 @@ struct RuleChunkRequest {
   RuleSetId id;
   uint64_t offset = 0;
   uint64_t size = 0;
-  Version3Field<RuleSetId> base;  ///< A set that the sender has. The reply may be a delta against it.
+  Version4Field<RuleSetId> base;  ///< A set that the sender has. The reply may be a delta against it.
 };
 
 struct RuleChunk {
@@ -317,7 +317,7 @@ struct RuleChunk {
   ByteView content;
   bool is_absent = false;
   std::optional<ByteView> change_log;  ///< With the last chunk.
-  Version3Field<RuleSetId> base;       ///< If it is set, `content` is a delta that makes the whole set from this one.
+  Version4Field<RuleSetId> base;       ///< If it is set, `content` is a delta that makes the whole set from this one.
 };
 
 // ---- Requests, which any node forwards to the primary ----
@@ -379,8 +379,8 @@ using Message = std::variant<Poll, Reply, Batch, Prepare, Acknowledge, Submit, S
 SharedBytes encode_message(const Message& message);
 /// Appends the same to `output`.
 void append_message(const Message& message, Bytes& output);
-/// Returns `encoded` as a node of wire version 2 reads it, or null if that version lacks the message's kind.
-SharedBytes downgrade_message(const SharedBytes& encoded);
+/// Returns `encoded` as a node of `wire_version` reads it, or null if that version lacks the message's kind.
+SharedBytes downgrade_message(const SharedBytes& encoded, uint8_t wire_version);
 /// Throws DecodeError. The views in the result point into `encoded`.
 Message decode_message(ByteView encoded);
 /// The same for a message that must be a Batch.

@@ -14,9 +14,9 @@
 
 namespace seawall::replication {
 
-/// The first byte of every peer message and disk record is the lower of these two versions that can represent it.
-inline constexpr uint8_t kPreviousWireFormatVersion = 2;
-inline constexpr uint8_t kWireFormatVersion = 3;
+/// The first byte of every peer message and disk record is the lowest version in this range that represents it.
+inline constexpr uint8_t kOldestWireFormatVersion = 2;
+inline constexpr uint8_t kWireFormatVersion = 4;
 /// Earlier releases mark batches and the records of a disk image with this version. Their fields are the same in all.
 inline constexpr uint8_t kFirstWireFormatVersion = 1;
 

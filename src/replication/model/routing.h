@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "replication/model/version_3_field.h"
+#include "replication/model/added_field.h"
 
 namespace seawall::replication {
 

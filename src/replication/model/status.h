@@ -55,7 +55,7 @@ struct Lease {
   bool is_mirror_silent = false;
   /// The filter stays out of use for being behind. It needs Routing::routers_with_other_filter.
   bool is_displaced = false;
-  /// Some node has the previous wire version. It is false on a filter.
+  /// Some node has an earlier wire version. It is false on a filter.
   bool is_cluster_mixed = false;
 
   [[nodiscard]] Health get_health(Instant now) const {

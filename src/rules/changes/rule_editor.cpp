@@ -428,7 +428,7 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
     validate_blocks(merged);
     validate_rule_overlap(merged);
   }
-  if (const auto feature = find_format3_feature(merged)) require_format3(*feature);
+  if (const auto feature = find_unreadable_feature(merged, format_max_)) require_format(format_max_ + 1, *feature);
   attempt.result.hazards = find_hazards(spec_, merged);
   append_texts(restored_moves.hazards, attempt.result.hazards);
   append_texts(moves.hazards, attempt.result.hazards);
@@ -483,7 +483,7 @@ void RuleEditor::apply_operation(const ServerEdit& edit, Attempt& attempt) {
   const CustomerPlan customer_plan =
       plan_customer_changes(spec_, edit, plan, attempt.record.version, attempt.record.time);
   if (plan.servers_by_address.empty() && customer_plan.customers.empty()) return;
-  if (customer_plan.tenant_change_count > 0) require_format3("tenants");
+  if (customer_plan.tenant_change_count > 0) require_format(4, "tenants");
   if (auto hazard = find_removal_hazard(plan.removed_count, spec_.servers.size())) attempt.result.hazards = {*hazard};
   append_texts(customer_plan.hazards, attempt.result.hazards);
   const OverrideMoves moves = plan_override_moves(spec_, plan, spec_.rules, spec_.modes);
@@ -581,7 +581,7 @@ void RuleEditor::put_timed_blocks(std::span<const Rule> blocks) {
 
 void RuleEditor::validate_blocks(const Spec& spec) const {
   validate_rule_counts(spec.rules);
-  if (has_previous_release_ && spec.rules.size() > kRuleCountMax) {
+  if (format_max_ < 3 && spec.rules.size() > kRuleCountMax) {
     throw Error("a node of commit 6a3d1eb reads at most {} rules, timed blocks included; finish the upgrade first",
                 kRuleCountMax);
   }
@@ -656,7 +656,7 @@ void RuleEditor::apply_operation(const SetCustomerRules& setting, Attempt& attem
   };
   if (!setting.tenant.empty() && std::ranges::count_if(log_.records, is_recent_change) >= kTenantChangesPerMinuteMax)
     throw Refusal("a tenant's token may make {} changes per minute; repeat this one later", kTenantChangesPerMinuteMax);
-  require_format3("customer rules");
+  require_format(4, "customer rules");
   record.rules_version = attempt.record.version;
   plan.apply_to(spec_);
   attempt.record.kind = ChangeKind::kServers;
@@ -667,7 +667,7 @@ void RuleEditor::apply_operation(const CreateToken& creation, Attempt& attempt) 
   ApiToken token = creation.token;
   token.creation_time = attempt.record.time;
   validate_token(token);
-  require_format3("tokens");
+  require_format(4, "tokens");
   if (find_token(spec_, token.name) != nullptr)
     throw Refusal("a token is already named {0}; choose another name, or run `seawall tokens revoke {0}`", token.name);
   if (spec_.tokens.size() >= kTokenCountMax) throw Error("{} tokens are the limit; revoke some", kTokenCountMax);
@@ -683,8 +683,9 @@ void RuleEditor::apply_operation(const RevokeToken& revocation, Attempt& attempt
   attempt.record.summary = kTokenSummaryPrefix + revocation.name + " revoked";
 }
 
-void RuleEditor::require_format3(std::string_view feature) const {
-  if (has_previous_release_) throw Error("a node of commit 6a3d1eb cannot read {}; finish the upgrade first", feature);
+void RuleEditor::require_format(uint32_t format, std::string_view feature) const {
+  if (format <= format_max_) return;
+  throw Error("a node of {} cannot read {}; finish the upgrade first", get_release_name(format_max_), feature);
 }
 
 void RuleEditor::apply_operation(const FeedUpdate& update, Attempt& attempt) {

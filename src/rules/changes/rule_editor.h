@@ -7,6 +7,7 @@
 
 #include "rules/changes/change_log.h"
 #include "rules/changes/change_request.h"
+#include "rules/formats/codec.h"
 
 namespace seawall::rules {
 
@@ -23,8 +24,8 @@ class RuleEditor {
   ChangeResult apply_request(const ChangeRequest& request, int64_t now);
   /// Renumbers the content, so that it supersedes a set that another primary numbered up to `version` - 1.
   void raise_version(uint64_t version) { spec_.version = std::max(spec_.version, version); }
-  /// A node of commit 6a3d1eb reads at most kRuleCountMax rules, timed blocks included.
-  void set_has_previous_release(bool has_previous_release) { has_previous_release_ = has_previous_release; }
+  /// Refuses the changes that a node whose newest rule format is `format_max` could not load.
+  void set_format_max(uint32_t format_max) { format_max_ = format_max; }
   /// Records that the set is a cluster's initial file, stored without a log. Above version 1, it may be a backup.
   void record_initial_file() {
     spec_.replaced_items = {.is_incomplete = spec_.version > 1};
@@ -62,8 +63,8 @@ class RuleEditor {
   void apply_operation(const CreateToken& creation, Attempt& attempt);
   void apply_operation(const RevokeToken& revocation, Attempt& attempt);
 
-  /// Throws an Error, which names `feature`, while a node of commit 6a3d1eb runs.
-  void require_format3(std::string_view feature) const;
+  /// Throws an Error, which names `feature`, while a node cannot read `format`.
+  void require_format(uint32_t format, std::string_view feature) const;
   /// Adds `blocks`, or sets the new end of those that exist. Throws before it changes anything.
   void put_timed_blocks(std::span<const Rule> blocks);
   /// Throws an Error if the cluster could not run the block rules of `spec`.
@@ -73,7 +74,7 @@ class RuleEditor {
 
   Spec spec_;
   ChangeLog log_;
-  bool has_previous_release_ = false;
+  uint32_t format_max_ = kRuleFormatVersion;
 };
 
 /// Returns whether `operation` removes an address at which `spec` lists several servers.

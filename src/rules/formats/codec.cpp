@@ -76,7 +76,16 @@ std::optional<std::string> find_format2_feature(const Spec& spec) {
   return find_format3_feature(spec);
 }
 
+std::optional<std::string> find_unreadable_feature(const Spec& spec, uint32_t format_max) {
+  if (format_max >= kRuleFormatVersion) return std::nullopt;
+  if (format_max <= 1) return find_format2_feature(spec);
+  return format_max == 2 ? find_format3_feature(spec) : find_stated_field(spec, format_max + 1);
+}
+
+std::string_view get_release_name(uint32_t format_max) { return format_max <= 2 ? "commit 6a3d1eb" : "commit f719d86"; }
+
 uint32_t choose_format(const Spec& spec) {
+  if (find_unreadable_feature(spec, 3)) return 4;
   if (find_format3_feature(spec)) return 3;
   return find_format2_feature(spec) ? 2 : 1;
 }

@@ -1,6 +1,6 @@
 /// The fields that later formats add to format 1. They are encoded by name, so a new one needs only a row in
-/// kServerLimitFields, kSiteLimitFields or kAddedProfileFields. A field of format 3 is encoded only if it differs from
-/// its implied value, so a set that uses none stays readable for commit 6a3d1eb.
+/// kServerLimitFields, kSiteLimitFields or kAddedProfileFields. A field of format 3 or later is encoded only if it
+/// differs from its implied value, so a set that uses none stays readable for earlier releases.
 #pragma once
 
 #include <string_view>
@@ -80,12 +80,12 @@ void visit_added_fields(auto& spec, auto visit) {
   for (auto& rule : spec.rules) visit(FieldPath{"rule", rule.name, "until"}, rule.expiry_time, std::nullopt);
   for (auto& entry : spec.protected_prefixes) {
     const std::string name = to_string(entry.prefix);
-    visit(FieldPath{"protected", name, "diversion", 3}, entry.is_on_demand, false);
-    visit(FieldPath{"protected", name, "blackhole", 3}, entry.allows_blackhole, false);
+    visit(FieldPath{"protected", name, "diversion", 4}, entry.is_on_demand, false);
+    visit(FieldPath{"protected", name, "blackhole", 4}, entry.allows_blackhole, false);
   }
   visit(FieldPath{"feeds", "", "", 3}, spec.feeds, std::map<std::string, Feed>{});
-  visit(FieldPath{"customers", "", "", 3}, spec.customers, std::vector<Customer>{});
-  visit(FieldPath{"tokens", "", "", 3}, spec.tokens, std::vector<ApiToken>{});
+  visit(FieldPath{"customers", "", "", 4}, spec.customers, std::vector<Customer>{});
+  visit(FieldPath{"tokens", "", "", 4}, spec.tokens, std::vector<ApiToken>{});
   visit(FieldPath{"modes"}, spec.modes, std::vector<ServerMode>{});
 }
 

@@ -29,13 +29,14 @@ int negotiate_wire_version(std::string_view protocols, void (*on_step)(const SSL
     return is_complete;
   };
   while (!run_step(server, sockets[1])) run_step(client, sockets[0]);
-  return server.has_wire_version_3() ? 3 : 2;
+  return server.get_wire_version();
 }
 
 TEST(PeerSession, SelectsTheHighestCommonWireVersion) {
   EXPECT_EQ(negotiate_wire_version("\x09seawall/2"), 2);
-  EXPECT_EQ(negotiate_wire_version("\x09seawall/4\x09seawall/2\x09seawall/3"), 3);
-  EXPECT_THROW(negotiate_wire_version("\x09seawall/4"), PeerRefusal);
+  EXPECT_EQ(negotiate_wire_version("\x09seawall/5\x09seawall/2\x09seawall/3"), 3);
+  EXPECT_EQ(negotiate_wire_version("\x09seawall/3\x09seawall/4\x09seawall/2"), 4);
+  EXPECT_THROW(negotiate_wire_version("\x09seawall/5"), PeerRefusal);
 }
 
 TEST(PeerSession, ExchangesKeysWithX25519WhateverTheSystemPrefers) {

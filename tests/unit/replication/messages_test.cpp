@@ -45,7 +45,7 @@ TEST(MessagesTest, EveryTruncationIsRefused) {
 TEST(MessagesTest, FormatVersionTwoIsUnchanged) {
   Bytes all;
   for (const Message& message : make_examples()) {
-    const SharedBytes encoded = downgrade_message(encode_message(message));
+    const SharedBytes encoded = downgrade_message(encode_message(message), 2);
     EXPECT_EQ(encoded->front(), 2);
     ByteWriter(all).write_raw(ByteView(*encoded).subspan(1));
   }
@@ -59,9 +59,9 @@ TEST(MessagesTest, VersionOneOfASharedKindIsRead) {
 
 TEST(MessagesTest, AnotherFormatVersionIsNamed) {
   Bytes encoded = *encode_message(Acknowledge{kVersion});
-  encoded[0] = 4;
+  encoded[0] = 5;
   EXPECT_THAT([&] { decode_message(encoded); },
-              testing::ThrowsMessage<DecodeError>(testing::HasSubstr("wire format version 4")));
+              testing::ThrowsMessage<DecodeError>(testing::HasSubstr("wire format version 5")));
 }
 
 TEST(MessagesTest, ImpossibleBatchesAreRefused) {

@@ -29,7 +29,7 @@ Status TestNode::get_status() const { return replica.get_status(cluster_.now - c
 static SharedBytes state_wire_version_2(const SharedBytes& encoded) {
   Message message = decode_message(*encoded);
   const auto set_version = [](auto& alternative) {
-    if constexpr (requires { alternative.summary; }) alternative.summary.wire_version = kPreviousWireFormatVersion;
+    if constexpr (requires { alternative.summary; }) alternative.summary.wire_version = kOldestWireFormatVersion;
   };
   std::visit(set_version, message);
   return encode_message(message);
@@ -38,7 +38,7 @@ static SharedBytes state_wire_version_2(const SharedBytes& encoded) {
 void TestNode::send(NodeId target, Channel channel, SharedBytes message) {
   if (has_wire_version_2) message = state_wire_version_2(message);
   if (has_wire_version_2 || (cluster_.nodes.contains(target) && cluster_.get_node(target).has_wire_version_2))
-    message = downgrade_message(message);
+    message = downgrade_message(message, kOldestWireFormatVersion);
   if (!message) return;
   const Message decoded = decode_message(*message);
   sent_poll_count += std::holds_alternative<Poll>(decoded) ? 1 : 0;

@@ -197,13 +197,13 @@ TEST_F(CustomerTest, ABackupHasEverything) {
 
 TEST_F(RuleEditorTest, CustomersAndTokensWaitForTheEndOfAnUpgrade) {
   put_server(make_server(1, "udp/1", "a"));
-  editor.set_has_previous_release(true);
+  editor.set_format_max(3);
   ServerEdit edit{.added_servers = {make_server(2, "udp/1", "b")}};
   set_tenant(edit, "b", "acme");
   for (const Operation& operation : std::vector<Operation>{edit, SetCustomerRules{"a", "", {}, encode_rules(kDenyRule)},
                                                            CreateToken{make_token("t")}}) {
     EXPECT_THAT(editor.apply_request({++last_request_id, 2, "", {}, false, operation}, now).error,
-                HasSubstr("6a3d1eb"));
+                HasSubstr("f719d86"));
   }
   EXPECT_LT(choose_format(get_spec()), 3);
 }

@@ -135,7 +135,7 @@ TEST_F(FeedUpdateTest, IsRefusedAfterAPushOfAnotherSource) {
 
 TEST_F(FeedUpdateTest, FeedIsRefusedWhileANodeOfThePreviousReleaseRuns) {
   RuleEditor upgrading_editor(make_spec(1), {});
-  upgrading_editor.set_has_previous_release(true);
+  upgrading_editor.set_format_max(2);
   EXPECT_THAT(upgrading_editor.apply_request({1, 1, "author", {}, true, Push{encode(make_file(2))}}, now).error,
               HasSubstr("finish the upgrade"));
 }

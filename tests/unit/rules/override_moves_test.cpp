@@ -235,7 +235,7 @@ TEST_F(OverrideMovesTest, TimedBlocksHaveALimitOfTheirOwn) {
   spec.rules.back().action = Action::kDeny;
   editor = {spec, {}};
   RuleEditor upgrading_editor = editor;
-  upgrading_editor.set_has_previous_release(true);
+  upgrading_editor.set_format_max(2);
   EXPECT_THAT(upgrading_editor.apply_request({1, 1, "author", {}, false, Block{kSource, "", 60}}, now).error,
               HasSubstr("finish the upgrade"));
   ASSERT_EQ(apply_operation(Block{kSource, "", 60}).status, kApplied);
