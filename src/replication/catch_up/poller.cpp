@@ -119,7 +119,7 @@ const SiteHealth& Poller::get_site_health() {
   if (clock_.is_recent(site_time_, kEvaluationInterval)) return site_;
   site_time_ = clock_.get_now();
   site_ = {.wire_version = peers_.find_lowest_wire_version(),
-           .used_filters = peers_.find_used_filters(),
+           .used_filters = peers_.find_used_filters(kPeerTimeout),
            .unrouted_filters = peers_.find_unrouted_filters(),
            .running_rule_version = site_.running_rule_version};
   NodeSet backlogged_nodes;

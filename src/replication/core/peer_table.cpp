@@ -52,7 +52,7 @@ bool PeerTable::hears_trackers(NodeId node, const NodeSet& trackers) const {
   return (trackers & sites_.get_site_nodes(node) & ~heard_trackers.set(node)).none();
 }
 
-NodeSet PeerTable::find_used_filters() const {
+NodeSet PeerTable::find_used_filters(Duration silence_max) const {
   const bool has_bfd = std::ranges::any_of(
       roster_.nodes, [this](const RosterEntry& node) { return get_peer(node.id).routed_time != kNever; });
   NodeSet filters;
@@ -60,13 +60,14 @@ NodeSet PeerTable::find_used_filters() const {
     const Summary& summary = get_peer(filter).summary;
     const bool is_routed =
         !has_bfd || !summary.routing || summary.routing->listed_routers == 0 || summary.routing->usable_routers != 0;
-    filters.set(filter, is_reachable(filter) && summary.health != Health::kDown && is_routed);
+    const bool is_heard = clock_.is_recent(get_peer(filter).summary_time, silence_max);
+    filters.set(filter, is_heard && summary.health != Health::kDown && is_routed);
   }
   return filters;
 }
 
 NodeSet PeerTable::find_other_used_filters() const {
-  NodeSet filters = find_used_filters();
+  NodeSet filters = find_used_filters(kPeerTimeout);
   // A delayed reply may come from a filter that has died since.
   for (const NodeId filter : filters_) filters.set(filter, filters.test(filter) && is_answering(filter));
   // A filter polls only some other filters at a time, but a voter hears them all.

@@ -73,9 +73,11 @@ class PeerTable {
   /// Returns true if the tracker `node`, which is not the primary, last reported to hear all others of `trackers`
   /// at its site.
   [[nodiscard]] bool hears_trackers(NodeId node, const NodeSet& trackers) const;
-  /// Returns the reachable filters that are not down and, unless the site has never used BFD, have a router's session.
-  [[nodiscard]] NodeSet find_used_filters() const;
-  /// Returns such filters, other than this node, that this node or a voter that answers it hears.
+  /// Defines the filters in use: by a summary from the last `silence_max`, each is `ready` or `degraded` and, unless
+  /// the site has never used BFD, has a router's session. A caller that relies on them passes kPeerTimeout. One that
+  /// must not leave them behind passes kMemberLease, because an overloaded filter is heard late and still gets traffic.
+  [[nodiscard]] NodeSet find_used_filters(Duration silence_max) const;
+  /// Returns the filters in use, other than this node, that this node or a voter that answers it hears.
   [[nodiscard]] NodeSet find_other_used_filters() const;
   /// Returns the routers that have a session with one of `filters`, or all routers if the sessions of one are unknown,
   /// or if one is at another site, to which a router's traffic moves when it withdraws its announcement.
