@@ -124,3 +124,19 @@ def test_an_allocation_takes_no_port_of_its_node(cluster, panel):
         "00000001.panel": ("user-1.panel", {SERVER: ["udp/2022"]}),
         "node-1.panel": (None, {SERVER: ["tcp/22", "tcp/2022", "tcp/8080"]}),
     }
+
+
+def test_a_slow_run_does_not_undo_a_later_one(cluster, panel):
+    panel.put_server(1, f"{SERVER}:1000")
+    sync_panel(cluster, panel)
+    panel.put_server(1, f"{SERVER}:2000")
+
+    def run_later_sync(_target: str, reply: Reply) -> Reply:
+        panel.edit_reply = lambda _target, reply: reply
+        panel.put_server(1, f"{SERVER}:3000")
+        sync_panel(cluster, panel)
+        return reply
+
+    panel.edit_reply = run_later_sync
+    assert "since they were read" in sync_panel(cluster, panel, expected_exit_code=1).stderr
+    assert list_servers(cluster)["00000001.panel"][1] == {SERVER: list_services(3000)}

@@ -66,11 +66,10 @@ rules::ServerEdit read_inventory(const std::string& path, const rules::Spec& bas
   rules::Inventory inventory = rules::parse_inventory(read_text_file(path), path, base);
   for (const std::string& heading : inventory.ignored_columns)
     print_progress("Ignoring the column " + quote_value(heading), stderr);
-  std::vector omitted_settings(inventory.servers.size(), inventory.omitted_settings);
   return {.added_servers = std::move(inventory.servers),
           .replaces_existing = true,
           .removes_all_others = removes_all_others,
-          .omitted_settings = std::move(omitted_settings),
+          .omitted_settings = std::move(inventory.omitted_settings),
           .tenants = std::move(inventory.tenants)};
 }
 

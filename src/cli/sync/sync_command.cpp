@@ -79,14 +79,19 @@ std::vector<PanelServer> fetch_confirmed_servers(const PterodactylClient& panel,
   return servers;
 }
 
-nlohmann::json format_edit(const PanelEdit& plan) {
+/// The primary refuses the edit if one of its servers is no longer as in `basis`, from which `plan` derives.
+nlohmann::json format_edit(const PanelEdit& plan, const rules::Spec& basis) {
+  std::vector<std::string> names = plan.deleted_names;
+  std::ranges::transform(plan.puts, std::back_inserter(names), &PanelEdit::Put::name);
   nlohmann::json servers = nlohmann::json::array();
   for (const PanelEdit::Put& put : plan.puts) {
     nlohmann::json& server = servers.emplace_back(nlohmann::json{{"name", put.name}, {"tenant", put.tenant}});
     for (const rules::Server& entry : put.entries)
       server["addresses"].emplace_back(rules::format_server_json(entry)).erase("name");
   }
-  return {{"put", std::move(servers)}, {"delete", plan.deleted_names}};
+  return {{"put", std::move(servers)},
+          {"delete", plan.deleted_names},
+          {"expected_hash", rules::hash_named_servers(basis, names)}};
 }
 
 void print_omissions(const PanelEdit& plan) {
@@ -104,12 +109,13 @@ void sync_panel(const SyncOptions& options, const ChangeOptions& change_options)
   const PanelMapping mapping = parse_mapping(options);
   const PterodactylClient panel(options.url, read_key(options.key_path));
   RuleChange change(change_options);
-  const std::vector<PanelServer> servers = fetch_confirmed_servers(
-      panel, list_panel_identifiers(change.get_client().fetch_active_spec(), mapping.panel_name));
-  const PanelNodePorts node_ports = panel.fetch_node_ports();
-  const PanelEdit plan = plan_panel_edit(change.get_client().fetch_active_spec(), mapping, servers, node_ports);
+  // Read before the panel, so that a slow run cannot undo one that has read the panel later.
+  const rules::Spec basis = change.get_client().fetch_active_spec();
+  const std::vector<PanelServer> servers =
+      fetch_confirmed_servers(panel, list_panel_identifiers(basis, mapping.panel_name));
+  const PanelEdit plan = plan_panel_edit(basis, mapping, servers, panel.fetch_node_ports());
   print_omissions(plan);
-  change.post_resource("/v1/servers", format_edit(plan).dump());
+  change.post_resource("/v1/servers", format_edit(plan, basis).dump());
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "io/thread/thread_heap.h"
 #include "node/admin/rules_endpoints.h"
 #include "node/feeds/feed_fetcher.h"
+#include "rules/changes/feed_changes.h"
 #include "rules/formats/syntax.h"
 
 namespace seawall {
@@ -94,16 +95,26 @@ rules::ChangeResult FeedUpdater::update_feed(const std::string& name, rules::Cha
     if (!active) throw_missing_rules();
     return std::shared_ptr<const rules::Spec>(active, &active->get_spec());
   };
-  const auto feeds = get_spec()->feeds;
-  if (!feeds.contains(name))
+  auto spec = get_spec();
+  if (!spec->feeds.contains(name))
     throw HttpError(kHttpNotFound, "no list with url, countries or asns is named " + quote_value(name));
-  rules::FeedUpdate update{name, feeds.at(name).source};
+  rules::FeedUpdate update{.name = name,
+                           .source = spec->feeds.at(name).source,
+                           .expected_hash = rules::hash_feed_prefixes(spec->lists.at(name))};
+  spec.reset();  // The next activation frees it.
+  const Instant start_time = read_clock();
   update.prefixes =
       fetch_feed(name, update.source, response != nullptr ? kCommandFetchTimeout : kRefreshFetchTimeout, stop_token);
-  auto spec = get_spec();
+  spec = get_spec();
   rules::ChangeResult result{.version = spec->version};
-  if (!spec->lists.contains(name) || spec->lists.at(name) != update.prefixes) {
-    spec.reset();  // The next activation frees it.
+  const auto list = spec->lists.find(name);
+  const bool is_listed = list != spec->lists.end();
+  // A refresh yields to a command that has overtaken it, even to one that changed nothing.
+  const bool is_overtaken =
+      response == nullptr && is_listed &&
+      (has_later_success(name, start_time) || rules::hash_feed_prefixes(list->second) != update.expected_hash);
+  if (!is_overtaken && (!is_listed || list->second != update.prefixes)) {
+    spec.reset();
     request.id = rules::draw_request_id();
     request.operation = std::move(update);
     result = changer_.submit_request(std::move(request), /*may_be_repeated=*/false, memory, response);
@@ -112,12 +123,19 @@ rules::ChangeResult FeedUpdater::update_feed(const std::string& name, rules::Cha
   return result;
 }
 
+bool FeedUpdater::has_later_success(const std::string& name, Instant time) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = schedules_.find(name);
+  return entry != schedules_.end() && entry->second.success_time > time;
+}
+
 void FeedUpdater::record_attempt(const std::string& name, const std::string& error) {
   const std::lock_guard lock(mutex_);
   const auto entry = schedules_.find(name);
   if (entry == schedules_.end()) return;
   Schedule& schedule = entry->second;
   schedule.due_time = error.empty() ? get_due_time(schedule.feed) : get_due_time(schedule.feed, kRetryDelay);
+  if (error.empty()) schedule.success_time = read_clock();
   if (std::exchange(schedule.error, error) != error && !error.empty())
     spdlog::warn("the list {} keeps its prefixes; see `seawall rules lists`: {}", name, error);
 }

@@ -30,6 +30,7 @@ class FeedUpdater {
     rules::Feed feed;
     Instant due_time;
     std::string error;  ///< Of the last attempt.
+    Instant success_time;
   };
 
   void refresh_due_feed(const std::stop_token& stop_token);
@@ -38,6 +39,7 @@ class FeedUpdater {
   /// `response` is null for a refresh.
   rules::ChangeResult update_feed(const std::string& name, rules::ChangeRequest request, MemoryReservation& memory,
                                   HttpResponse* response, const std::stop_token& stop_token);
+  bool has_later_success(const std::string& name, Instant time) const;
   void record_attempt(const std::string& name, const std::string& error);
   void send_lists(const HttpRequest& request, HttpResponse& response);
   void handle_update(const HttpRequest& request, HttpResponse& response);

@@ -2,6 +2,7 @@
 
 #include "io/thread/thread_heap.h"
 #include "rules/formats/codec.h"
+#include "rules/model/validation.h"
 
 namespace seawall {
 namespace {
@@ -9,6 +10,10 @@ namespace {
 using replication::RequestOutcome;
 using replication::RequestResult;
 using replication::RuleEditBatch;
+
+RequestResult encode_edit_result(const rules::ChangeResult& result) {
+  return {RequestOutcome::kSucceeded, std::string(to_string_view(rules::encode_result(result)))};
+}
 
 /// A push is activated alone, so that the history has exactly its version and the one before it.
 std::vector<RequestResult> apply_edits(const RuleEditBatch& batch, int64_t now, rules::RuleEditor& editor) {
@@ -32,7 +37,7 @@ std::vector<RequestResult> apply_edits(const RuleEditBatch& batch, int64_t now, 
     } catch (const DecodeError& error) {
       result = {rules::ChangeStatus::kInvalid, error.what()};
     }
-    results.push_back({RequestOutcome::kSucceeded, std::string(to_string_view(rules::encode_result(result)))});
+    results.push_back(encode_edit_result(result));
     if (editor.get_log().policy_version > batch.base.id.version) break;
   }
   return results;
@@ -74,6 +79,18 @@ replication::RuleEditOutcome RuleBatchEditor::apply_batch(const RuleEditBatch& b
     editor.set_format_max(batch.cluster_wire_version);
     replication::RuleEditOutcome outcome{.batch_id = batch.id, .results = apply_edits(batch, now, editor)};
     if (editor.get_spec().version == base.id.version) return outcome;
+    try {
+      rules::validate_spec(editor.get_spec());  // As each node does when it loads the set.
+    } catch (const Error& error) {
+      editor_.reset();
+      if (outcome.results.size() <= 1)
+        return {batch.id,
+                {},
+                std::vector(outcome.results.size(), encode_edit_result({rules::ChangeStatus::kInvalid, error.what()}))};
+      RuleEditBatch first_half = batch;  // The primary offers the edits without a result again.
+      first_half.edits.resize(outcome.results.size() / 2);
+      return apply_batch(first_half, now);
+    }
     edited_rules_ = encode_edited_rules(editor);
     if (editor.get_log().policy_version > base.id.version) release_push_memory(edited_rules_.content->size());
     // A version without a record is the base under a new number.

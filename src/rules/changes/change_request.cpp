@@ -45,15 +45,22 @@ static void visit_fields(auto& codec, Is<ChangeRequest> auto& request) {
   bool reserved_flag = false;
   codec(request.id, request.known_version, request.author, request.expected_version, request.is_confirmed,
         request.operation, reserved_flag, request.session_check);
-  // Commit 6a3d1eb refuses a request with these fields, so they are present only if the edit uses them.
-  auto* edit = std::get_if<ServerEdit>(&request.operation);
-  if (edit == nullptr) return;
-  if constexpr (Is<std::remove_reference_t<decltype(codec)>, Decoder>) {
-    if (codec.is_at_end()) return;
-  } else if (edit->replaced_names.empty() && edit->tenants.empty()) {
-    return;
+  // Earlier releases refuse a request with the following fields, so they are present only if the operation uses them.
+  const auto has_added_fields = [&](bool are_used) {
+    if constexpr (Is<std::remove_reference_t<decltype(codec)>, Decoder>) are_used = !codec.is_at_end();
+    return are_used;
+  };
+  if (auto* update = std::get_if<FeedUpdate>(&request.operation)) {
+    if (has_added_fields(update->expected_hash.has_value())) codec(update->expected_hash);
+  } else if (auto* edit = std::get_if<ServerEdit>(&request.operation)) {
+    if (!has_added_fields(!edit->replaced_names.empty() || !edit->tenants.empty() ||
+                          std::ranges::any_of(edit->omitted_settings, &OmittedSettings::has_services))) {
+      return;
+    }
+    codec(edit->replaced_names, edit->tenants, edit->expected_hash);
+    for (auto& omitted : edit->omitted_settings)
+      codec(omitted.services_without_profile, omitted.services_without_timeout);
   }
-  codec(edit->replaced_names, edit->tenants);
 }
 static void visit_fields(auto& codec, Is<ChangeResult> auto& result) {
   codec(result.status, result.error, result.version, result.server_count, result.is_repeated, result.notes,

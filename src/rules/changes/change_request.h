@@ -59,6 +59,8 @@ struct FeedUpdate {
   std::string name;
   FeedSource source;
   std::vector<Prefix> prefixes;
+  /// Compare-and-swap: the result of hash_feed_prefixes for the list before the fetch began.
+  std::optional<uint64_t> expected_hash;
 };
 
 /// A block of one port of a client.

@@ -1,8 +1,11 @@
 #include "rules/changes/feed_changes.h"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <cmath>
+
+#include "rules/formats/field_codec.h"
 
 namespace seawall::rules {
 namespace {
@@ -32,6 +35,11 @@ double sum_sizes(std::span<const Prefix> prefixes, const SizeMeasure& measure) {
 bool has_feed_source(const Spec& spec, const std::string& name, const FeedSource& source) {
   const auto feed = spec.feeds.find(name);
   return feed != spec.feeds.end() && feed->second.source == source;
+}
+
+uint64_t hash_feed_prefixes(const std::vector<Prefix>& prefixes) {
+  const Bytes encoded = encode_fields(prefixes);
+  return XXH3_64bits(encoded.data(), encoded.size()) >> 1;
 }
 
 void keep_feed_prefixes(const Spec& current, Spec& file) {

@@ -12,6 +12,9 @@ namespace seawall::rules {
 /// Returns whether `spec` has a feed `name` with `source`.
 bool has_feed_source(const Spec& spec, const std::string& name, const FeedSource& source);
 
+/// Returns a hash below 2^63.
+uint64_t hash_feed_prefixes(const std::vector<Prefix>& prefixes);
+
 /// Gives each feed of `file` the prefixes that it has in `current`, if its source is the same. Throws an Error if
 /// another feed has no prefix.
 void keep_feed_prefixes(const Spec& current, Spec& file);

@@ -479,6 +479,8 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
 }
 
 void RuleEditor::apply_operation(const ServerEdit& edit, Attempt& attempt) {
+  if (edit.expected_hash && *edit.expected_hash != hash_named_servers(spec_, edit.replaced_names))
+    throw Refusal("another change has edited one of these servers since they were read; repeat this change");
   ServerEditPlan plan = plan_server_edit(spec_, edit);
   const CustomerPlan customer_plan =
       plan_customer_changes(spec_, edit, plan, attempt.record.version, attempt.record.time);
@@ -580,7 +582,7 @@ void RuleEditor::put_timed_blocks(std::span<const Rule> blocks) {
 }
 
 void RuleEditor::validate_blocks(const Spec& spec) const {
-  validate_rule_counts(spec.rules);
+  validate_rule_totals(spec);
   if (format_max_ < 3 && spec.rules.size() > kRuleCountMax) {
     throw Error("a node of commit 6a3d1eb reads at most {} rules, timed blocks included; finish the upgrade first",
                 kRuleCountMax);
@@ -647,7 +649,10 @@ void RuleEditor::apply_operation(const SetCustomerRules& setting, Attempt& attem
   if (record.encoded_rules != setting.encoded_rules)
     attempt.result.notes.emplace_back("Rules whose `until` has passed are left out");
   if (listed == nullptr ? record.encoded_rules.empty() : record == *listed) return;
-  if (setting.rules_version && *setting.rules_version < record.rules_version) {
+  // A server without a tenant loses its record, and so its rules_version, with its last rule.
+  const bool may_have_lost_rules = listed == nullptr && setting.rules_version > 0 &&
+                                   log_.may_have_change_after(setting.rules_version.value_or(0), ChangeKind::kServers);
+  if (setting.rules_version && (*setting.rules_version < record.rules_version || may_have_lost_rules)) {
     throw Refusal("the rules have changed since rules_version {}; read them again, and repeat the change",
                   *setting.rules_version);
   }
@@ -694,6 +699,8 @@ void RuleEditor::apply_operation(const FeedUpdate& update, Attempt& attempt) {
   if (update.prefixes.empty()) throw Error("the update of the list {} has no prefix", update.name);
   const std::vector<Prefix>& old_prefixes = spec_.lists.at(update.name);
   if (update.prefixes == old_prefixes) return;
+  if (update.expected_hash && *update.expected_hash != hash_feed_prefixes(old_prefixes))
+    throw Refusal("another update has changed the list {} during this download; repeat the update", update.name);
   Spec updated = spec_;
   updated.lists.at(update.name) = update.prefixes;
   validate_spec(updated);

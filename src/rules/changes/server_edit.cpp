@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "rules/changes/change_log.h"
 #include "rules/formats/path_segment.h"
 #include "rules/formats/syntax.h"
 #include "rules/model/validation.h"
@@ -59,6 +60,21 @@ std::vector<std::span<const Server>> resolve_identifiers(const Spec& spec, std::
     if (const auto endpoint = try_parse_endpoint(identifiers[index])) results[index] = find_port_owner(spec, *endpoint);
   }
   return results;
+}
+
+/// Sets `member` of each service of `policy` that `omitted_services` has to its value in `listed`, if that has the
+/// ports.
+void keep_service_settings(std::span<const Server> listed, std::vector<Service> omitted_services, auto member,
+                           Policy& policy) {
+  const auto get_key = [](const Service& service) { return std::pair(service.transport, service.ports); };
+  std::ranges::sort(omitted_services, {}, get_key);
+  for (Service& service : policy.services) {
+    if (!std::ranges::binary_search(omitted_services, get_key(service), {}, get_key)) continue;
+    for (const Server& server : listed) {
+      for (const Service& other : std::ranges::equal_range(server.policy->services, get_key(service), {}, get_key))
+        service.*member = other.*member;
+    }
+  }
 }
 
 class Planner {
@@ -142,7 +158,7 @@ class Planner {
   }
 
   /// Takes the omitted settings from the listed server that `server` replaces, if there is one.
-  Server complete_server(Server server, OmittedSettings omitted) const {
+  Server complete_server(Server server, const OmittedSettings& omitted) const {
     if (!edit_.replaces_existing && !edit_.removes_all_others) return server;
     const auto source = transfer_sources_.find(get_transfer_key(server));
     const std::span<const Server> listed =
@@ -152,7 +168,10 @@ class Planner {
       return !removed_servers_.contains(&other) && (omitted.is_name_omitted || other.name == server.name ||
                                                     (listed.size() == 1 && is_conflicting(other, server)));
     };
-    server.policy = normalize_policy(server.policy);
+    Policy policy = server.policy;
+    keep_service_settings(listed, omitted.services_without_profile, &Service::profile_name, policy);
+    keep_service_settings(listed, omitted.services_without_timeout, &Service::timeout_class, policy);
+    server.policy = normalize_policy(std::move(policy));
     if (std::ranges::count_if(listed, is_replaced) > 1)
       throw Error("several servers share {}; give the name of the one to replace", to_string(server.address));
     const auto replaced = std::ranges::find_if(listed, is_replaced);
@@ -252,6 +271,17 @@ void set_tenant(ServerEdit& edit, const std::string& name, const std::string& te
     throw Error("the servers named {} have the tenants {} and {}; give them different names", quote_value(name),
                 quote_value(stated), quote_value(tenant));
   }
+}
+
+uint64_t hash_named_servers(const Spec& spec, std::span<const std::string> names) {
+  const absl::flat_hash_set<std::string_view> selected_names(names.begin(), names.end());
+  uint64_t hash = 0;
+  for (const Server& server : spec.servers) {
+    if (!selected_names.contains(server.name)) continue;
+    hash += hash_item(
+        Server{server.address, fmt::format("{}\n{}", server.name, get_tenant(spec, server.name)), server.policy});
+  }
+  return hash >> 11;
 }
 
 ServerEditPlan plan_server_edit(const Spec& spec, const ServerEdit& edit) { return Planner(spec, edit).make_plan(); }

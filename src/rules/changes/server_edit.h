@@ -14,6 +14,11 @@ namespace seawall::rules {
 struct OmittedSettings {
   bool is_name_omitted = false;
   bool are_limits_omitted = false;
+  // Each keeps the setting of the listed service with the same transport and ports. Its other members are ignored.
+  std::vector<Service> services_without_profile;
+  std::vector<Service> services_without_timeout;
+
+  bool has_services() const { return !services_without_profile.empty() || !services_without_timeout.empty(); }
 };
 
 /// A change to the listed servers. Removals apply first. With `replaces_existing`, a server whose TransferKey is unique
@@ -28,6 +33,8 @@ struct ServerEdit {
   std::vector<std::string> replaced_names;
   /// By the name of an added server. An empty text means no tenant, and a name that is absent keeps its tenant.
   std::map<std::string, std::string> tenants;
+  /// Compare-and-swap: the result of hash_named_servers for `replaced_names`, in the set from which the edit derives.
+  std::optional<uint64_t> expected_hash;
 
   OmittedSettings get_omitted_settings(size_t index) const {
     return index < omitted_settings.size() ? omitted_settings[index] : OmittedSettings{};
@@ -36,6 +43,9 @@ struct ServerEdit {
 
 /// States the tenant of the added servers `name`. Throws an Error if either is invalid, or `edit` states another one.
 void set_tenant(ServerEdit& edit, const std::string& name, const std::string& tenant);
+
+/// Returns a hash, below 2^53, of the entries and the tenants of the listed servers with `names`.
+uint64_t hash_named_servers(const Spec& spec, std::span<const std::string> names);
 
 /// A name and whether its address is IPv4, because a dual-stack server is listed once for each.
 using TransferKey = std::pair<std::string_view, bool>;

@@ -170,21 +170,9 @@ class NameResolver {
   absl::flat_hash_map<std::string, std::string> names_;
 };
 
-/// A bare port states no profile or timeout. Unless the file has a column for them, it keeps those that it has in
-/// `listed`.
-void keep_listed_settings(const Layout& layout, std::span<const Server> listed, Service& service) {
-  for (const Server& server : listed) {
-    for (const Service& other : server.policy->services) {
-      if (other.transport != service.transport || other.ports != service.ports) continue;
-      if (!layout.has_column(Column::kProfile)) service.profile_name = other.profile_name;
-      if (!layout.has_column(Column::kTimeout)) service.timeout_class = other.timeout_class;
-    }
-  }
-}
-
-/// `listed` has the servers that are listed at the row's address.
+/// Appends to `bare_ports` the services that the row states only by protocol and ports.
 std::vector<Service> read_services(const Layout& layout, const CsvRow& row, std::string_view address_ports,
-                                   std::span<const Server> listed) {
+                                   std::vector<Service>& bare_ports) {
   Service defaults;
   if (const auto cell = layout.get_cell(row, Column::kProfile); !cell.empty()) defaults.profile_name = parse_name(cell);
   if (const auto cell = layout.get_cell(row, Column::kTimeout); !cell.empty())
@@ -204,7 +192,7 @@ std::vector<Service> read_services(const Layout& layout, const CsvRow& row, std:
   for (const std::string_view protocol : protocols) {
     for (const std::string& range : ports) {
       services.push_back(parse_service_with_defaults(fmt::format("{}/{}", protocol, range), defaults));
-      keep_listed_settings(layout, listed, services.back());
+      bare_ports.push_back({services.back().transport, services.back().ports});
     }
   }
   if (services.empty()) throw Error("the row names no open port; fill in its services, or its protocol and ports");
@@ -219,20 +207,16 @@ std::vector<Service> read_services(const Layout& layout, const CsvRow& row, std:
 /// Reads each row as a server, and merges the rows of one server.
 class RowMerger {
  public:
-  RowMerger(const Layout& layout, const Spec& spec) : layout_(layout), spec_(spec), validator_(spec) {
+  RowMerger(const Layout& layout, const Spec& spec) : layout_(layout), validator_(spec) {
     for (const auto& [name, limits] : spec.limits) limits_names_.add_name(name);
     for (const auto& [name, profile] : spec.profiles) profile_names_.add_name(name);
     for (const Profile& profile : get_shipped_profiles()) profile_names_.add_name(profile.name);
-    for (const Server& server : spec.servers) {
-      if (server.name.empty()) continue;
-      const auto [entry, is_new] = servers_by_key_.try_emplace(get_transfer_key(server), &server);
-      if (!is_new) entry->second = nullptr;
-    }
   }
 
   /// Throws an Error for a bad row, which then has no effect on later rows.
   void add_row(const CsvRow& row) {
-    Server server = read_server(row);
+    std::vector<Service> bare_ports;
+    Server server = read_server(row, bare_ports);
     if (layout_.has_column(Column::kTenant))
       set_tenant(tenant_edit_, server.name, std::string(layout_.get_cell(row, Column::kTenant)));
     const auto [entry, is_new] = group_indexes_.try_emplace(server.address, groups_.size());
@@ -255,37 +239,38 @@ class RowMerger {
       if (group.servers.size() == kServiceCountMax)
         throw Error("more than {} servers share the address", kServiceCountMax);
       same = group.servers.emplace(same);
+      group.bare_ports.emplace_back();
     }
+    std::ranges::move(bare_ports, std::back_inserter(group.bare_ports[index]));
     *same = std::move(server);
     group.has_unnamed_row = has_unnamed_row;
     if (has_limits) group.indexes_with_limits.insert(index);
   }
 
-  std::map<std::string, std::string> take_tenants() { return std::move(tenant_edit_.tenants); }
-
-  std::vector<Server> take_servers() {
-    std::vector<Server> servers;
-    for (AddressGroup& group : groups_) std::ranges::move(group.servers, std::back_inserter(servers));
-    return servers;
+  void move_servers_to(Inventory& inventory) {
+    inventory.tenants = std::move(tenant_edit_.tenants);
+    for (AddressGroup& group : groups_) {
+      std::ranges::move(group.servers, std::back_inserter(inventory.servers));
+      for (std::vector<Service>& ports : group.bare_ports) {
+        sort_unique(ports);
+        const auto select_ports = [&](Column column) {
+          return layout_.has_column(column) ? std::vector<Service>() : ports;
+        };
+        inventory.omitted_settings.push_back({!layout_.has_column(Column::kName), !layout_.has_column(Column::kLimits),
+                                              select_ports(Column::kProfile), select_ports(Column::kTimeout)});
+      }
+    }
   }
 
  private:
   struct AddressGroup {
     std::vector<Server> servers;
+    std::vector<std::vector<Service>> bare_ports;  ///< By index in `servers`. See read_services.
     bool has_unnamed_row = false;
     absl::flat_hash_set<size_t> indexes_with_limits;  ///< Of the servers whose limits a row has named.
   };
 
-  /// Returns the server that `server` transfers, or else those at its address.
-  std::span<const Server> find_listed_servers(const Server& server) const {
-    const std::span<const Server> listed = find_servers(spec_, server.address);
-    const auto source = servers_by_key_.find(get_transfer_key(server));
-    const bool is_transfer = source != servers_by_key_.end() && source->second != nullptr &&
-                             std::ranges::count(listed, server.name, &Server::name) == 0;
-    return is_transfer ? std::span(source->second, 1) : listed;
-  }
-
-  Server read_server(const CsvRow& row) const {
+  Server read_server(const CsvRow& row, std::vector<Service>& bare_ports) const {
     layout_.refuse_extra_cells(row);
     const auto [address, address_ports] = parse_address_cell(layout_.get_cell(row, Column::kAddress));
     validator_.validate_server_address(address);
@@ -294,7 +279,7 @@ class RowMerger {
     const std::string_view limits = layout_.get_cell(row, Column::kLimits);
     Policy policy;
     if (!limits.empty()) policy.limits_name = limits_names_.resolve_name(limits);
-    policy.services = read_services(layout_, row, address_ports, find_listed_servers(server));
+    policy.services = read_services(layout_, row, address_ports, bare_ports);
     for (Service& service : policy.services) service.profile_name = profile_names_.resolve_name(service.profile_name);
     server.policy = normalize_policy(std::move(policy));
     validator_.validate_policy(server.policy);
@@ -317,11 +302,9 @@ class RowMerger {
   }
 
   const Layout& layout_;
-  const Spec& spec_;
   ItemValidator validator_;
   NameResolver limits_names_;
   NameResolver profile_names_;
-  absl::flat_hash_map<TransferKey, const Server*> servers_by_key_;  ///< Null for a name that is not unique.
   absl::flat_hash_map<Address, size_t> group_indexes_;
   std::vector<AddressGroup> groups_;
   ServerEdit tenant_edit_;  ///< Has only tenants.
@@ -344,7 +327,6 @@ Inventory parse_inventory(std::string_view text, std::string_view source_name, c
     throw Error(R"({}:1: no header row was found; start with one such as "address,name,services")", source_name);
   Inventory inventory;
   const Layout layout = read_layout(rows.front(), source_name, inventory.ignored_columns);
-  inventory.omitted_settings = {!layout.has_column(Column::kName), !layout.has_column(Column::kLimits)};
   RowMerger merger(layout, spec);
   std::string errors;
   size_t error_count = 0;
@@ -361,8 +343,7 @@ Inventory parse_inventory(std::string_view text, std::string_view source_name, c
   if (error_count == 1) throw Error("{}", errors.substr(1));
   if (error_count > kListedErrorCountMax) errors += fmt::format("\n({} more)", error_count - kListedErrorCountMax);
   if (error_count > 1) throw Error("{} rows are invalid, so none is imported:{}", error_count, errors);
-  inventory.servers = merger.take_servers();
-  inventory.tenants = merger.take_tenants();
+  merger.move_servers_to(inventory);
   if (inventory.servers.empty())
     throw Error("{}:{}: no row follows the header; add the servers", source_name, rows.front().line_number);
   return inventory;

@@ -23,16 +23,20 @@ const json& get_array(const json& object, const char* key) {
   return object[key];
 }
 
+std::vector<Service> parse_services(const json& object, const char* key) {
+  std::vector<Service> services;
+  for (const json& text : get_array(object, key)) services.push_back(parse_service(get_string(text, key)));
+  return services;
+}
+
 Server parse_server(const json& object) {
   for (const char* key : {"address", "services"}) {
     if (!object.contains(key)) throw Error(R"(a server lacks the key "{}"; add it)", key);
   }
   Server server{parse_address(get_string(object["address"], "address")),
                 get_string(object.value("name", json("")), "name")};
-  Policy policy{get_string(object.value("limits", json(kDefaultLimitsName)), "limits")};
-  for (const json& text : get_array(object, "services"))
-    policy.services.push_back(parse_service(get_string(text, "services")));
-  server.policy = std::move(policy);
+  server.policy = Policy{get_string(object.value("limits", json(kDefaultLimitsName)), "limits"),
+                         parse_services(object, "services")};
   return server;
 }
 
@@ -73,8 +77,10 @@ void add_named_server(const std::string& name, const json& object, ServerEdit& e
 }
 
 ServerEdit parse_named_server_edit(const json& body) {
-  require_json_object(body, {"put", "delete"});
+  require_json_object(body, {"put", "delete", "expected_hash"});
   ServerEdit edit;
+  if (const auto hash = body.find("expected_hash"); hash != body.end())
+    edit.expected_hash = parse_unsigned(hash->dump(), 0, INT64_MAX, "expected_hash");
   for (const json& object : get_array(body, "put"))
     add_named_server(object.is_object() ? object.value("name", "") : "", object, edit);
   for (const json& name : get_array(body, "delete")) edit.replaced_names.push_back(get_string(name, "delete"));
@@ -88,8 +94,13 @@ json format_server_edit(const ServerEdit& edit) {
   json added = json::array();
   for (size_t index = 0; index < edit.added_servers.size(); ++index) {
     json& object = added.emplace_back(format_server_json(edit.added_servers[index]));
-    if (edit.get_omitted_settings(index).is_name_omitted) object.erase("name");
-    if (edit.get_omitted_settings(index).are_limits_omitted) object.erase("limits");
+    const OmittedSettings omitted = edit.get_omitted_settings(index);
+    if (omitted.is_name_omitted) object.erase("name");
+    if (omitted.are_limits_omitted) object.erase("limits");
+    for (const Service& service : omitted.services_without_profile)
+      object["keep_profile"].push_back(format_service(service));
+    for (const Service& service : omitted.services_without_timeout)
+      object["keep_timeout"].push_back(format_service(service));
     if (const auto tenant = edit.tenants.find(edit.added_servers[index].name); tenant != edit.tenants.end())
       object["tenant"] = tenant->second;
   }
@@ -105,9 +116,10 @@ ServerEdit parse_server_edit(const json& body) {
                   .replaces_existing = body.value("replace", false),
                   .removes_all_others = body.value("remove_others", false)};
   for (const json& object : get_array(body, "add")) {
-    require_json_object(object, {"address", "name", "services", "limits", "tenant"});
+    require_json_object(object, {"address", "name", "services", "limits", "tenant", "keep_profile", "keep_timeout"});
     edit.added_servers.push_back(parse_server(object));
-    edit.omitted_settings.push_back({!object.contains("name"), !object.contains("limits")});
+    edit.omitted_settings.push_back({!object.contains("name"), !object.contains("limits"),
+                                     parse_services(object, "keep_profile"), parse_services(object, "keep_timeout")});
     read_tenant(object, edit.added_servers.back().name, edit);
   }
   return edit;

@@ -144,33 +144,33 @@ void validate_servers(const Spec& spec, const ItemValidator& validator) {
 }
 
 void validate_rules(const Spec& spec, const ItemValidator& validator) {
-  validate_rule_counts(spec.rules);
+  validate_rule_totals(spec);
   for (const auto& [name, feed] : spec.feeds) {
     validator.validate_list_name(name);
     validate_feed(feed);
   }
-  size_t prefix_count = 0;
-  for (const auto& [name, prefixes] : spec.lists) {
-    require_ascending(prefixes, "prefixes of a list");
-    prefix_count += prefixes.size();
-  }
+  for (const auto& [name, prefixes] : spec.lists) require_ascending(prefixes, "prefixes of a list");
   absl::flat_hash_set<std::string_view> names;
   for (const Rule& rule : spec.rules) {
     validator.validate_rule(rule);
     if (!names.insert(rule.name).second) throw Error("two rules are named {}; rename one", rule.name);
-    prefix_count += rule.match.source.prefixes.size() + rule.match.destination.prefixes.size();
   }
-  require_count(prefix_count, kPrefixCountMax, "prefixes");
 }
 
 }  // namespace
 
-void validate_rule_counts(std::span<const Rule> rules) {
+void validate_rule_totals(const Spec& spec) {
+  const std::vector<Rule>& rules = spec.rules;
   const size_t block_count = std::ranges::count_if(rules, is_timed_block);
   if (block_count > kTimedBlockCountMax)
     throw Error("more than {} timed blocks; put many sources into a list", kTimedBlockCountMax);
   if (rules.size() - block_count > kRuleCountMax)
     throw Error("more than {} rules; merge some with lists", kRuleCountMax);
+  size_t prefix_count = 0;
+  for (const auto& [name, prefixes] : spec.lists) prefix_count += prefixes.size();
+  for (const Rule& rule : rules)
+    prefix_count += rule.match.source.prefixes.size() + rule.match.destination.prefixes.size();
+  require_count(prefix_count, kPrefixCountMax, "prefixes");
 }
 
 void validate_server_totals(size_t server_count, size_t service_total) {

@@ -30,7 +30,7 @@ class ItemValidator {
   const Spec& spec_;
   PrefixMap protected_addresses_;
 };
-/// Throws an Error above kRuleCountMax or kTimedBlockCountMax.
-void validate_rule_counts(std::span<const Rule> rules);
+/// Throws an Error above kRuleCountMax, kTimedBlockCountMax or kPrefixCountMax. Reads only the rules and the lists.
+void validate_rule_totals(const Spec& spec);
 
 }  // namespace seawall::rules

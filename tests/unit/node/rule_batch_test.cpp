@@ -57,6 +57,31 @@ class RuleBatchTest : public testing::Test {
   TestCluster cluster{3, 2};
 };
 
+// The second edit copies a shipped profile into a set that has the highest number of profiles.
+TEST(RuleBatchEditor, RefusesOnlyTheEditWhoseResultNoNodeCouldLoad) {
+  rules::Spec spec = rules::parse_rules("version = 1\n[[protected]]\nprefix = '192.0.2.0/24'\n", "test");
+  while (spec.profiles.size() < rules::kNamedItemCountMax) {
+    rules::Profile profile = spec.profiles.at(rules::kDefaultProfileName);
+    profile.name = fmt::format("profile-{}", spec.profiles.size());
+    spec.profiles.emplace(profile.name, profile);
+  }
+  RuleEditBatch batch{.base = encode_edited_rules(rules::RuleEditor(spec, {})),
+                      .cluster_wire_version = kWireFormatVersion};
+  for (const char* service : {"udp/1", "udp/2:source"}) {
+    batch.edits.push_back(std::make_shared<const Bytes>(
+        rules::encode_request({batch.edits.size() + 1, 1, "panel", {}, false, make_server_edit(service)})));
+  }
+  RuleBatchEditor editor;
+  RuleEditOutcome outcome = editor.apply_batch(batch, 0);
+  ASSERT_EQ(outcome.results.size(), 1);
+  batch.base = outcome.rule_set.value_or(RuleSet{});
+  ASSERT_EQ(batch.base.id.version, 2);
+  batch.edits.erase(batch.edits.begin());
+  outcome = editor.apply_batch(batch, 0);
+  EXPECT_FALSE(outcome.rule_set);
+  EXPECT_EQ(rules::decode_result(to_byte_view(outcome.results.at(0).message)).status, ChangeStatus::kInvalid);
+}
+
 TEST_F(RuleBatchTest, FormerPrimaryDoesNotApplyAConfirmedRequestAgain) {
   const NodeId former_primary = apply_equal_edits_in_two_views();
   cluster.cut_links.clear();

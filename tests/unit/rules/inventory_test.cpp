@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "rules/changes/change_request.h"
 #include "rules/formats/parser.h"
 #include "rules/formats/server_edit_json.h"
 
@@ -23,6 +24,25 @@ Spec make_spec(const std::string& servers = "") {
 constexpr const char* kTwoServers = R"(
   {address = "192.0.2.1", name = "a, b", services = ["tcp/22", "udp/27015-27020:source"], limits = "large"},
   {address = "192.0.2.2", services = ["tcp/80", "tcp/443"]})";
+
+/// Returns the servers after the primary, whose set is `current`, has applied an import that was read beside `earlier`.
+std::vector<Server> import_servers(std::string_view text, const Spec& earlier, const Spec& current,
+                                   bool removes_all_others = false) {
+  const Inventory inventory = parse_inventory(text, "a.csv", earlier);
+  const ServerEdit edit{inventory.servers, {}, true, removes_all_others, inventory.omitted_settings};
+  const ChangeRequest request =
+      decode_request(encode_request({.operation = parse_server_edit(format_server_edit(edit))}));
+  return apply_server_edit(current, std::get<ServerEdit>(request.operation)).servers;
+}
+
+TEST(Inventory, KeepsTheProfileAndTimeoutThatAnEditSetAfterTheFileWasRead) {
+  const Spec earlier = make_spec("{address = '192.0.2.1', services = ['udp/1', 'udp/2:source', 'udp/3']}");
+  const Spec current = make_spec("{address = '192.0.2.1', services = ['udp/1:source@long', 'udp/2', 'udp/3:source']}");
+  EXPECT_EQ(import_servers("ip,protocol,ports,services\n192.0.2.1,udp,1 2,udp/3", earlier, current),
+            make_spec("{address = '192.0.2.1', services = ['udp/1:source@long', 'udp/2', 'udp/3']}").servers);
+  EXPECT_EQ(import_servers("ip,protocol,ports,profile\n192.0.2.1,udp,1,", earlier, current),
+            make_spec("{address = '192.0.2.1', services = ['udp/1@long']}").servers);
+}
 
 TEST(Inventory, ReadsWhatSpreadsheetsSave) {
   for (const char* text : {
@@ -59,7 +79,7 @@ TEST(Inventory, APortWithoutAProtocolColumnIsForTcpAndUdp) {
 
 TEST(Inventory, TransferredServerKeepsTheProfileAndTimeoutOfItsPorts) {
   const Spec spec = make_spec(R"({address = "192.0.2.1", name = "a", services = ["udp/27015:source@long"]})");
-  EXPECT_EQ(parse_inventory("ip,name,protocol,port\n192.0.2.2,a,udp,27015\n", "a.csv", spec).servers.at(0).policy,
+  EXPECT_EQ(import_servers("ip,name,protocol,port\n192.0.2.2,a,udp,27015\n", spec, spec).at(0).policy,
             spec.servers[0].policy);
 }
 
@@ -165,9 +185,7 @@ TEST(Inventory, KeepsTheSettingsThatHaveNoColumn) {
   };
   for (const auto& [text, expected] : cases) {
     for (const bool removes_all_others : {false, true}) {
-      const Inventory inventory = parse_inventory(text, "a.csv", spec);
-      const ServerEdit edit{inventory.servers, {}, true, removes_all_others, {inventory.omitted_settings}};
-      EXPECT_EQ(apply_server_edit(spec, parse_server_edit(format_server_edit(edit))).servers,
+      EXPECT_EQ(import_servers(text, spec, spec, removes_all_others),
                 make_spec("{address = '192.0.2.1', " + expected + "}").servers)
           << text;
     }
