@@ -13,6 +13,7 @@
 #include "node/admin/node_report.h"
 #include "node/admin/secrets_endpoints.h"
 #include "node/admin/token_endpoints.h"
+#include "node/mirror_inputs.h"
 #include "node/node_descriptor.h"
 #include "rules/lookup/rule_set.h"
 
@@ -167,7 +168,9 @@ void Node::start_parts() {
   host_.start({.on_health_change = [this] { bfd_.notify_health_change(); },
                .on_event = [this](const replication::Event& event) { plane_->on_event(event); },
                .read_routing =
-                   [this, router_ids = list_router_ids(state_.get_cluster())] {
+                   [this, router_ids = list_router_ids(state_.get_cluster()),
+                    fixed_trackers = list_fixed_mirror_trackers(state_.get_cluster(), std::nullopt),
+                    fixed_trackers_with_gre = list_fixed_mirror_trackers(state_.get_cluster(), state_.get_node().id)] {
                      replication::Routing routing = read_routing(bfd_, state_, input_monitor_.get_link_mtu());
                      if (state_.get_node().is_routed()) routing.link_mtu = 0;  // It needs no room for a tunnel.
                      if (const auto retired = drain_controller_.get_retired_routers(); retired != 0)
@@ -175,6 +178,9 @@ void Node::start_parts() {
                      if (const auto routers = router_probe_.get_answering_routers(); routers != 0)
                        routing.routers_with_other_filter = routers;
                      routing.router_ids = router_ids;
+                     const bool has_gre = state_.get_workers().get_last_unspread_copy_instant() != Instant::min();
+                     if (const auto trackers = has_gre ? fixed_trackers_with_gre : fixed_trackers; trackers.any())
+                       routing.fixed_mirror_trackers = trackers;
                      return routing;
                    }});
   bgp_speaker_.start([this] { bfd_.notify_health_change(); });

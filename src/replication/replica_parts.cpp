@@ -56,7 +56,7 @@ void Replica::Parts::dispatch(NodeId source, const Message& message, ByteView en
       Overloaded{
           [&](const Poll& poll) {
             as_primary([&](Primary& role) { role.commit(poll.summary.applied); });
-            if (restart_monitor.handle_poll(source, poll)) poller.handle_poll(source, poll);
+            poller.handle_poll(source, poll);
           },
           [&](const Reply& reply) { handle_reply(source, reply); },
           [&](const Batch& batch) { subscriber.handle_batch(source, batch, encoded); },
@@ -119,7 +119,6 @@ void Replica::Parts::advance_protocols() {
   extra_sessions.update_transfers();
   health.update_health();
   observer.collect_refreshes(health.get_ready_since());
-  restart_monitor.follow_members();
   inserts.submit_inserts();
   request_client.send_requests();
   if (Primary* role = find_primary_role()) role->advance_log(rule_runner.find_active_limits());

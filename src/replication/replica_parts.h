@@ -19,7 +19,6 @@
 #include "replication/rules/rule_runner.h"
 #include "replication/sessions/insert_queue.h"
 #include "replication/sessions/observer.h"
-#include "replication/sessions/restart_monitor.h"
 #include "replication/unready_diagnosis.h"
 #include "replication/views/roster_discovery.h"
 #include "replication/views/view_change_initiator.h"
@@ -52,7 +51,6 @@ struct Replica::Parts {
   RuleLibrary rule_library{core};
   RuleRunner rule_runner{core, rule_library};
   Observer observer{core};
-  RestartMonitor restart_monitor{core};
   InsertQueue inserts{core};
   RequestClient request_client{core, rule_library};
   Drain drain{core, request_client};

@@ -15,6 +15,7 @@ namespace seawall::simulation {
 namespace {
 
 constexpr size_t kListedSeedCountMax = 8;
+constexpr uint64_t kVariantPeriod = 7;
 
 void add_run(CampaignResult& campaign, uint64_t seed, const RunResult& run) {
   for (const auto& [finding, description] : run.findings) {
@@ -38,6 +39,8 @@ Scenario make_campaign_scenario(const CampaignOptions& options, uint64_t seed) {
     scenario = extend_scenario(scenario, /*may_replace_faults=*/options.pattern.empty());
   }
   scenario.forwards_queries = (options.is_extended || options.has_sites) && seed % 2 == 1;
+  if (const uint64_t index = seed % kVariantPeriod; options.has_variants && !options.has_sites && index < kVariantCount)
+    return apply_variant(scenario, static_cast<Variant>(index));
   return scenario;
 }
 

@@ -23,6 +23,8 @@ struct CampaignOptions {
   bool is_extended = false;
   /// See generate_site_scenario.
   bool has_sites = false;
+  /// Some seeds get a Variant. It does not apply with sites.
+  bool has_variants = false;
 };
 
 struct CampaignResult {

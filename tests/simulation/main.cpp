@@ -45,7 +45,8 @@ int run_command_line(int argument_count, char** arguments) {
       ->check(CLI::IsMember(list_fault_patterns()));
   app.add_option("--threads", campaign.thread_count, "The number of threads")->check(CLI::PositiveNumber);
   app.add_flag("--stop-at-violation", campaign.stops_at_violation, "Start no more seeds after a violation");
-  app.add_flag("!--basic", campaign.is_extended, "One router, no planned restore and no postponed fault");
+  app.add_flag("!--basic", campaign.is_extended,
+               "One router, no fixed mirror, no planned restore and no postponed fault");
   app.add_flag("--sites", campaign.has_sites, "Three sites with delayed links, of which whole ones fail");
   auto* seeds = app.add_option("--replay", replay.seeds, "Print the scenario and the findings of these seeds");
   app.add_flag("--minimize", replay.minimizes, "First remove the faults that the finding does not need")->needs(seeds);
@@ -57,6 +58,7 @@ int run_command_line(int argument_count, char** arguments) {
     return app.exit(error) == 0 ? 0 : 2;
   }
 
+  campaign.has_variants = campaign.is_extended;
   bool has_failed = false;
   for (const uint64_t seed : replay.seeds) has_failed |= replay_seed(seed, campaign, replay);
   if (replay.seeds.empty()) {

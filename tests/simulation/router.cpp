@@ -18,6 +18,8 @@ NodeMask Router::get_nodes_in_use(size_t router, bool selects_filters) const {
 }
 
 NodeMask Router::get_mirror_trackers(size_t router, size_t session_index) const {
+  if (world_.scenario.tap_trackers.any()) return world_.scenario.tap_trackers;
+  if (world_.scenario.has_static_mirror) return world_.configured_nodes & ~world_.select_nodes(&Node::is_filter);
   const NodeMask trackers = get_nodes_in_use(router, false);
   if (!world_.scenario.site_delays) return trackers;
   const NodeMask site = world_.scenario.get_site_nodes(session_index % kSiteCapacity);
@@ -44,6 +46,10 @@ void Router::on_step() {
   for (Node& node : world_.nodes) {
     replication::Routing routing{.detection_time = world_.scenario.detection_time, .may_have_stale_session = false};
     for (size_t router = 0; router < world_.scenario.router_count; ++router) advance_path(node, router, routing);
+    if (world_.scenario.has_static_mirror && !node.is_filter()) routing.ready_routers = routing.usable_routers = 0;
+    if (const NodeMask taps = world_.scenario.tap_trackers; taps.any()) {
+      routing.fixed_mirror_trackers = replication::NodeSet(taps.to_ullong());
+    }
     node.set_routing(routing);
   }
 }

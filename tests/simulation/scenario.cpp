@@ -88,6 +88,8 @@ std::string format_scenario(const Scenario& scenario) {
       to_milliseconds(scenario.link_delay_max), to_milliseconds(scenario.bulk_message_duration), scenario.ring_bytes,
       scenario.chunk_bytes, scenario.retains_memory, scenario.router_count, scenario.ends_with_restore,
       scenario.forwards_queries);
+  if (scenario.tap_trackers.any()) text += fmt::format("  tap_trackers={}\n", format_nodes(scenario.tap_trackers));
+  if (scenario.has_static_mirror) text += "  static_mirror=1\n";
   for (const Fault& fault : scenario.faults) text += "  " + format_fault(fault) + "\n";
   return text;
 }

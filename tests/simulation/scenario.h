@@ -145,6 +145,10 @@ struct Scenario {
   size_t socket_buffer_bytes = 4096;
   int mirror_loss_percent = 0;
   bool mirrors_to_all = false;
+  /// If any is set, these trackers read the whole mirror from a tap, and the others get no copies.
+  NodeMask tap_trackers;
+  /// The routers have no BFD with the trackers, and spread the mirror over all of them.
+  bool has_static_mirror = false;
   /// Trackers submit every flow that they lack. This can hide a lost session, so most runs leave it off.
   bool adopts_sessions = false;
 

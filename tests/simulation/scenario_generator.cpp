@@ -135,6 +135,19 @@ Scenario extend_scenario(Scenario scenario, bool may_replace_faults) {
   return scenario;
 }
 
+Scenario apply_variant(Scenario scenario, Variant variant) {
+  Random random = Random(scenario.seed ^ 0x7a97'7a97'7a97'7a97).split_stream();
+  // A fixed mirror holds expiry for as long as its tracker is missing, and confirms no flow meanwhile.
+  const bool do_all_nodes_return = std::ranges::none_of(scenario.faults, [](const Fault& fault) {
+    return fault.duration == kForever || fault.kind == FaultKind::kAddNode || fault.kind == FaultKind::kRemoveNode;
+  });
+  if (!do_all_nodes_return || scenario.establishment_delay_max) return scenario;
+  const NodeMask trackers = scenario.get_nodes() & ~scenario.get_nodes(NodeKind::kFilter);
+  if (variant == Variant::kTap) scenario.tap_trackers = draw_node(trackers, random) | draw_node(trackers, random);
+  scenario.has_static_mirror = variant == Variant::kStaticMirror;
+  return scenario;
+}
+
 Scenario make_restored_scenario(const Scenario& previous, NodeMask nodes) {
   Scenario scenario = previous;
   Random random = Random(previous.seed + ++scenario.restore_count).split_stream();

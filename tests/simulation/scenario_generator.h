@@ -14,6 +14,12 @@ Scenario generate_scenario(uint64_t seed, const std::string& pattern = {}, size_
 /// restores, stops, and the postponement of faults.
 Scenario extend_scenario(Scenario scenario, bool may_replace_faults);
 
+enum class Variant : uint8_t { kNone, kTap, kStaticMirror };
+inline constexpr size_t kVariantCount = 3;
+
+/// Changes the inputs of `scenario`, unless its faults rule that out.
+Scenario apply_variant(Scenario scenario, Variant variant);
+
 /// Returns the run that follows a restore of the `nodes` of `previous`. Some of its faults bring old disks back.
 Scenario make_restored_scenario(const Scenario& previous, NodeMask nodes);
 

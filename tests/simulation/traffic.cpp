@@ -66,7 +66,8 @@ void Traffic::send_packet(size_t index, bool is_outbound) {
     world_.nodes[*filter].receive_packet(index);
   }
   NodeMask trackers = router_.get_mirror_trackers(router, index);
-  if (const auto tracker = Router::select_node(trackers, index); tracker && !world_.scenario.mirrors_to_all) {
+  if (const auto tracker = Router::select_node(trackers, index);
+      tracker && !world_.scenario.mirrors_to_all && world_.scenario.tap_trackers.none()) {
     trackers = make_mask(*tracker);
   }
   for_each_index(trackers, [&](size_t tracker) {
@@ -80,6 +81,14 @@ void Traffic::send_packet(size_t index, bool is_outbound) {
 
 void Traffic::mirror_packet(NodeId tracker, size_t index) {
   Node& node = world_.nodes[tracker];
+  if (world_.scenario.tap_trackers[tracker]) {
+    node.post_call([](replication::Replica& replica, Instant now) { replica.set_last_unspread_copy_time(now); });
+  }
+  // No other tracker gets these copies, so a stop must not cost their sessions.
+  const bool is_mirror_fixed = world_.scenario.has_static_mirror || world_.scenario.tap_trackers.any();
+  if (is_mirror_fixed && !node.is_alive() && registry_.is_protected(index)) {
+    world_.notify_observers(&Observer::on_packet_seen, node, index);
+  }
   if (!node.receive_packet(index) || (registry_.is_protected(index) && !world_.scenario.adopts_sessions)) return;
   node.post_call([this, index, tracker](replication::Replica& replica, Instant now) {
     const SessionEntry entry = make_session_entry(index);

@@ -1,5 +1,7 @@
 #include "replication/core/local_state.h"
 
+#include "replication/core/fixed_mirrors.h"
+
 namespace seawall::replication {
 
 Summary LocalState::summarize() const {
@@ -18,6 +20,10 @@ Summary LocalState::summarize() const {
   result.last_insert = store_.get_last_insert();
   result.wire_version = kWireFormatVersion;
   result.routing = routing;
+  if (peers_.is_voter(peers_.get_local_id())) {
+    const NodeSet trackers = find_fixed_mirror_trackers(peers_, routing);
+    if (trackers.any()) result.routing->fixed_mirror_trackers = trackers;
+  }
   const bool may_bootstrap = clock_.get_now() < bootstrap_deadline && peers_.is_voter(peers_.get_local_id());
   if (!store_.was_verified() && (may_bootstrap || stored_last_insert.is_set()))
     result.start_state = StartState{may_bootstrap, stored_last_insert};

@@ -111,7 +111,7 @@ struct ObserverReport {
   bool requests_join = false;
   bool requests_leave = false;
   uint64_t max_sessions = 0;
-  /// The nodes that this process has seen as members, and whose successors have not polled it. See RestartMonitor.
+  /// Only earlier releases send or use it.
   std::optional<NodeSet> unrestarted_nodes;
   /// From a tracker without a vote, which the primary does not poll: its SiteHealth::usable_trackers.
   std::optional<NodeSet> usable_trackers;

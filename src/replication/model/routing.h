@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "replication/model/added_field.h"
+#include "replication/model/roster.h"
 
 namespace seawall::replication {
 
@@ -30,6 +31,8 @@ struct Routing {
   uint16_t link_mtu = 0;
   /// While Lease::is_displaced: the routers that have just forwarded this filter's query to another filter in use.
   Version3Field<RouterSet> routers_with_other_filter;
+  /// The trackers with a mirror that no BFD session moves to another one, such as a tap. Absent if it would be empty.
+  Version4Field<NodeSet> fixed_mirror_trackers;
 
   [[nodiscard]] bool is_ready_at_every_router() const { return listed_routers != 0 && ready_routers == listed_routers; }
   bool operator==(const Routing&) const = default;

@@ -1,13 +1,17 @@
 #include "replication/sessions/tick_clock.h"
 
 #include <algorithm>
+#include <functional>
 #include <limits>
 #include <ranges>
+
+#include "replication/core/fixed_mirrors.h"
 
 namespace seawall::replication {
 
 TickClock::TickClock(Core& core, std::span<const record::Join> recovery_joins)
     : environment_(core.environment),
+      table_(core.table),
       clock_(core.clock),
       store_(core.store),
       peers_(core.peers),
@@ -37,10 +41,13 @@ void TickClock::decide(std::vector<Record>& records, Instant pressure_time) {
   }
   if (records.size() != record_count || !has_member || !is_complete) return;
   update_capacity(records);
-  const bool restarts_hold = must_restart_hold();
+  const bool restarts_hold = std::exchange(has_unconfirmed_leave_, false) || must_restart_hold();
   ExpiryClock next = choose_next_clock(restarts_hold);
   if (peers_.get_sites().has_several_sites()) {
-    next = site_hold_.limit_horizons(state, next, may_any_site_use_lost_node(), find_reported_since(), pressure_time);
+    next = site_hold_.limit_horizons(state, next,
+                                     std::ranges::any_of(peers_.get_sites().list_sites(),
+                                                         std::bind_front(&TickClock::may_site_use_missing_node, this)),
+                                     find_reported_since(), pressure_time);
   }
   records.emplace_back(record::AdvanceTick{next, restarts_hold});
   has_appended_tick_ = true;
@@ -108,7 +115,8 @@ void TickClock::update_member(NodeId node, std::vector<Record>& records) {
   if (std::exchange(watch.incarnation, peer.summary.incarnation) != peer.summary.incarnation) {
     watch.first_tick = tick + 1;
   }
-  if (member.lost_incarnation != 0 && member.lost_incarnation == peer.summary.incarnation) {
+  const bool is_cut_off = !is_polling || (peer.summary.was_verified && !peer.summary.is_current);
+  if (member.incarnation == 0 && (is_cut_off || member.lost_incarnation == peer.summary.incarnation)) {
     // The hold then ends when a hit that the node reports at its return would expire; see cover_without_extension.
     watch.first_tick = std::max(watch.first_tick, tick + (kTrackerMarginTicks - kHoldMarginTicks));
   }
@@ -126,6 +134,7 @@ void TickClock::update_member(NodeId node, std::vector<Record>& records) {
   }
   if (is_same_process && peer.report.requests_leave) {
     records.emplace_back(record::Leave{node});
+    has_unconfirmed_leave_ |= !has_confirmed_withdrawal(node);
   } else if ((is_polling && !is_same_process) ||
              clock_.has_elapsed(std::max(watch.progress_time, timeout_base_), kProgressTimeout) || is_silent(peer)) {
     records.emplace_back(record::Lost{node});
@@ -154,22 +163,6 @@ void TickClock::update_capacity(std::vector<Record>& records) const {
   if (capacity > store_.get_state().max_sessions) records.emplace_back(record::SetCapacity{capacity});
 }
 
-bool TickClock::are_non_members_stopped() const {
-  const ReplicatedState& state = store_.get_state();
-  NodeSet non_members;
-  NodeSet unrestarted_nodes = state.roster.get_nodes();
-  for (const RosterEntry& node : state.roster.nodes) {
-    const Member& member = state.members.at(node.id);
-    if (member.lost_incarnation != 0) return false;
-    if (member.incarnation == 0) {
-      non_members.set(node.id);
-    } else {
-      unrestarted_nodes &= peers_.get_peer(node.id).report.unrestarted_nodes.value_or(NodeSet());
-    }
-  }
-  return (non_members & ~unrestarted_nodes).none();
-}
-
 /// The routers of a site without a ready filter have withdrawn its announcement, provided that another site has one.
 /// Only SiteHold waits for such a site.
 bool TickClock::must_restart_hold() const {
@@ -181,11 +174,14 @@ bool TickClock::must_restart_hold() const {
              clock_.is_recent(peer.routed_time, kMemberLease);
     });
   };
-  const auto has_unreported_use = [this](const NodeSet& site) { return may_use_lost_node(site); };
   const SiteMap& sites = peers_.get_sites();
-  return may_use_lost_node(~NodeSet()) ||
-         (sites.has_several_sites() &&
-          std::ranges::any_of(sites.list_sites() | std::views::filter(is_announced), has_unreported_use));
+  if (!sites.has_several_sites()) return may_site_use_missing_node(sites.get_local_nodes());
+  const auto has_no_ready_node = [this](const NodeSet& nodes) {
+    return find_missing_nodes(nodes).any() && find_routers_with_ready_member(nodes) == 0;
+  };
+  return may_use_lost_process(~NodeSet()) || std::ranges::any_of(split_by_role(~NodeSet()), has_no_ready_node) ||
+         std::ranges::any_of(sites.list_sites() | std::views::filter(is_announced),
+                             std::bind_front(&TickClock::may_site_use_missing_node, this));
 }
 
 std::optional<Tick> TickClock::find_reported_since() const {
@@ -197,41 +193,95 @@ std::optional<Tick> TickClock::find_reported_since() const {
   return tick;
 }
 
-bool TickClock::may_any_site_use_lost_node() const {
-  return std::ranges::any_of(peers_.get_sites().list_sites(),
-                             [this](const NodeSet& site) { return may_use_lost_node(site); });
+std::array<NodeSet, 2> TickClock::split_by_role(const NodeSet& nodes) const {
+  const Roster& roster = store_.get_state().roster;
+  const NodeSet filters = roster.get_nodes(NodeKind::kFilter);
+  return {nodes & filters, nodes & roster.get_nodes() & ~filters};
 }
 
-bool TickClock::may_use_lost_node(const NodeSet& nodes) const {
+/// A node that has left may return as a degraded one, or in local bypass, without the primary's knowledge. At the first
+/// start no node is a member yet, but no session needs a hold either.
+NodeSet TickClock::find_missing_nodes(const NodeSet& nodes) const {
   const ReplicatedState& state = store_.get_state();
-  for (const bool is_filter : {false, true}) {
-    bool has_lost_node = false;
-    bool has_ready_node = false;
-    bool has_non_member = false;
-    bool was_routed = false;
-    for (const RosterEntry& node : state.roster.nodes) {
-      if (!nodes.test(node.id) || peers_.is_filter(node.id) != is_filter) continue;
-      const Member& member = state.members.at(node.id);
-      const Peer& peer = peers_.get_peer(node.id);
-      // A router that misses the withdrawal of a lost node uses it for the whole detection time.
-      const Duration use_duration =
-          kCurrentLease + peer.summary.routing.value_or(Routing{}).detection_time + kRouterReactionTime;
-      // Its `ready` session ends within the same time of its loss, so a much later report of one is a delayed poll.
-      const Instant routed_time = std::min(peer.routed_time, watches_.at(node.id).member_time + 2 * use_duration);
-      const bool is_loading = is_loading_member(node.id);
-      const bool is_process_lost = is_loading || member.lost_incarnation == peer.summary.incarnation;
-      if (is_process_lost && clock_.is_recent(routed_time, use_duration)) return true;
-      has_lost_node |= is_loading || member.lost_incarnation != 0;
-      has_non_member |= member.incarnation == 0;
-      was_routed |= peer.routed_time != kNever;
-      has_ready_node |= member.incarnation != 0 && peer.report.was_ready_throughout;
-    }
-    // A node that has left may return as a degraded one, which routers with BFD then use. A filter in local bypass
-    // does so without any node's reply, so only trackers can be known to be stopped.
-    has_lost_node |= has_non_member && was_routed && (is_filter || !are_non_members_stopped());
-    if (has_lost_node && !has_ready_node) return true;
+  const bool has_sessions = table_.get_counts().total != 0;
+  NodeSet missing_nodes;
+  for (const RosterEntry& node : state.roster.nodes) {
+    const Member& member = state.members.at(node.id);
+    missing_nodes.set(node.id, member.lost_incarnation != 0 || is_loading_member(node.id) ||
+                                   (member.incarnation == 0 && has_sessions));
   }
-  return false;
+  return missing_nodes & nodes;
+}
+
+RouterSet TickClock::find_listed_routers(const NodeSet& nodes) const {
+  RouterSet routers = 0;
+  for (const RosterEntry& node : store_.get_state().roster.nodes) {
+    const std::optional<Routing>& routing = peers_.get_peer(node.id).summary.routing;
+    if (nodes.test(node.id) && routing) routers |= routing->listed_routers & ~routing->retired_routers.value_or(0);
+  }
+  return routers;
+}
+
+RouterSet TickClock::find_routers_with_ready_member(const NodeSet& nodes) const {
+  const ReplicatedState& state = store_.get_state();
+  RouterSet routers = 0;
+  for (const RosterEntry& node : state.roster.nodes) {
+    const Peer& peer = peers_.get_peer(node.id);
+    if (nodes.test(node.id) && state.members.at(node.id).incarnation != 0 && peer.report.was_ready_throughout)
+      routers |= peer.summary.routing.value_or(Routing{}).listed_routers;
+  }
+  return routers;
+}
+
+bool TickClock::have_packets_moved(const NodeSet& missing_nodes, const NodeSet& role_nodes,
+                                   RouterSet ready_routers) const {
+  if ((missing_nodes & find_fixed_mirror_trackers(peers_, local_.routing)).any()) return false;
+  const RouterSet listed_routers = find_listed_routers(role_nodes);
+  if (listed_routers != 0) return (listed_routers & ~ready_routers) == 0;
+  // A location that only has a vote gets no packets. Its nodes must have said so.
+  const std::vector<RosterEntry>& nodes = store_.get_state().roster.nodes;
+  return std::ranges::all_of(nodes, [&](const RosterEntry& node) {
+    return !missing_nodes.test(node.id) || (peers_.get_peer(node.id).summary.routing &&
+                                            split_by_role(peers_.get_sites().get_site_nodes(node.id))[0].none());
+  });
+}
+
+/// The node may be back before the next tick, which then finds no node missing.
+bool TickClock::has_confirmed_withdrawal(NodeId leaving_node) const {
+  if (table_.get_counts().total == 0) return true;
+  if (peers_.get_peer(leaving_node).summary.stop_kind == StopKind::kUnplanned) return false;
+  const ReplicatedState& state = store_.get_state();
+  const SiteMap& sites = peers_.get_sites();
+  const NodeSet role_nodes = split_by_role(sites.get_site_nodes(leaving_node))[peers_.is_filter(leaving_node) ? 0 : 1];
+  RouterSet ready_routers = 0;
+  for (const RosterEntry& node : state.roster.nodes) {
+    if (role_nodes.test(node.id) && node.id != leaving_node && state.members.at(node.id).incarnation != 0)
+      ready_routers |= peers_.get_peer(node.id).summary.routing.value_or(Routing{}).ready_routers;
+  }
+  return have_packets_moved(NodeSet().set(leaving_node), role_nodes, ready_routers);
+}
+
+bool TickClock::may_site_use_missing_node(const NodeSet& site) const {
+  return may_use_lost_process(site) || std::ranges::any_of(split_by_role(site), [this](const NodeSet& nodes) {
+           const NodeSet missing_nodes = find_missing_nodes(nodes);
+           return missing_nodes.any() &&
+                  !have_packets_moved(missing_nodes, nodes, find_routers_with_ready_member(nodes));
+         });
+}
+
+bool TickClock::may_use_lost_process(const NodeSet& nodes) const {
+  const ReplicatedState& state = store_.get_state();
+  return std::ranges::any_of(state.roster.nodes, [&](const RosterEntry& node) {
+    const Peer& peer = peers_.get_peer(node.id);
+    // A router that misses the withdrawal of a lost node uses it for the whole detection time.
+    const Duration use_duration =
+        kCurrentLease + peer.summary.routing.value_or(Routing{}).detection_time + kRouterReactionTime;
+    // Its `ready` session ends within the same time of its loss, so a much later report of one is a delayed poll.
+    const Instant routed_time = std::min(peer.routed_time, watches_.at(node.id).member_time + 2 * use_duration);
+    const bool is_lost =
+        is_loading_member(node.id) || state.members.at(node.id).lost_incarnation == peer.summary.incarnation;
+    return nodes.test(node.id) && is_lost && clock_.is_recent(routed_time, use_duration);
+  });
 }
 
 }  // namespace seawall::replication

@@ -15,8 +15,8 @@ namespace seawall::replication {
 /// Invariant: no session expires while any node may have an unreported packet of it. A member reports progress once a
 /// full tick has passed on its own clock and the table covers its hits, so a tick lasts as long as the slowest clock
 /// says. A member that stops reporting is lost. It may have been the only witness of any session's packet, so a hold
-/// stops expiry for one idle timeout. Routers use a node that is no member whenever no node of its role is ready, so
-/// each such tick restarts the hold, unless all of those nodes are trackers that are known to be stopped.
+/// stops expiry for one idle timeout. A node that is no member, whether lost or stopped, counts as receiving
+/// packets, and each tick restarts the hold, unless the members' reports show that all of its inputs have moved.
 ///
 /// Invariant: a session that is live at an activation stays so until this voter has moved it to its new timeout class.
 /// A scan releases the horizons up to the next activation, so frequent changes delay expiry by no more than two scans.
@@ -36,7 +36,8 @@ class TickClock {
     uint64_t flush_count = 0;
     uint64_t incarnation = 0;
     /// The tick after this view first heard that process, by which all earlier ones of the node had ended. It advances
-    /// while the process is lost, because that lacks the entries of newer sessions and so misses their packets.
+    /// while the process is lost or cut off, because that lacks the entries of newer sessions and so misses their
+    /// packets.
     Tick first_tick;
   };
 
@@ -58,16 +59,27 @@ class TickClock {
   /// Returns true if `node` is one of `recovery_members_`, and has just answered that it is not verified. It counts as
   /// lost: no tick waits for it, and the recovery's hold covers its earlier hits.
   [[nodiscard]] bool is_loading_member(NodeId node) const;
-  /// Returns true if every node that is no member has left, and no member has answered a later process of one.
-  [[nodiscard]] bool are_non_members_stopped() const;
   [[nodiscard]] bool must_restart_hold() const;
   /// If every node is a member, each has reported all packets since its `first_tick`. Returns the latest of those.
   [[nodiscard]] std::optional<Tick> find_reported_since() const;
-  [[nodiscard]] bool may_any_site_use_lost_node() const;
-  /// Returns true if the routers of `nodes` may send packets to one of them that is not a member.
-  [[nodiscard]] bool may_use_lost_node(const NodeSet& nodes) const;
+  /// Returns the filters of `nodes`, and then the trackers.
+  [[nodiscard]] std::array<NodeSet, 2> split_by_role(const NodeSet& nodes) const;
+  /// Returns those of `nodes` for whose report no tick waits.
+  [[nodiscard]] NodeSet find_missing_nodes(const NodeSet& nodes) const;
+  [[nodiscard]] RouterSet find_listed_routers(const NodeSet& nodes) const;
+  /// Returns the routers at which a member among `nodes` was ready throughout this tick.
+  [[nodiscard]] RouterSet find_routers_with_ready_member(const NodeSet& nodes) const;
+  /// Returns true if no input of `missing_nodes` can still send to them. `role_nodes` are all nodes of their role and
+  /// site, and `ready_routers` have a ready member among those.
+  [[nodiscard]] bool have_packets_moved(const NodeSet& missing_nodes, const NodeSet& role_nodes,
+                                        RouterSet ready_routers) const;
+  [[nodiscard]] bool has_confirmed_withdrawal(NodeId leaving_node) const;
+  [[nodiscard]] bool may_site_use_missing_node(const NodeSet& site) const;
+  /// Returns true if a router may not yet have noticed the loss of one of `nodes`.
+  [[nodiscard]] bool may_use_lost_process(const NodeSet& nodes) const;
 
   const Environment& environment_;
+  const SessionTable& table_;
   const Clock& clock_;
   const Store& store_;
   const PeerTable& peers_;
@@ -77,6 +89,8 @@ class TickClock {
   /// The voters that this recovery view made members, and that have been seen loading ever since its first tick.
   NodeSet recovery_members_;
   bool has_appended_tick_ = false;
+  /// Since the last tick, a node has left whose packets may not have moved.
+  bool has_unconfirmed_leave_ = false;
   std::deque<Activation> unscanned_activations_;
   /// The last clock that this view would have appended without those.
   std::optional<ExpiryClock> unlimited_clock_;

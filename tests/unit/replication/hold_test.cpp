@@ -152,25 +152,26 @@ TEST_F(SilentRouterTest, StoppedFilterHoldsExpiryUntilItReturns) {
   EXPECT_TRUE(wait_for_expiry());
 }
 
-TEST_F(SilentRouterTest, SessionsExpireWhileARouterIsOffAndATrackerIsStopped) {
+/// A router without BFD looks like one that is off, and keeps sending copies to a stopped tracker.
+TEST_F(SilentRouterTest, StoppedTrackerHoldsExpiryUntilItReturns) {
   stop_node(kTracker);
-  cluster.run_for(1s);
-  ASSERT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
+  expect_lasting_hold();
+  start_node(kTracker);
   EXPECT_TRUE(wait_for_expiry());
 }
 
-TEST_F(SilentRouterTest, SessionsExpireWhileTwoTrackersAndThePrimaryAreStopped) {
+TEST_F(SilentRouterTest, SessionsExpireWithStoppedTrackersOnceTheRouterHasBfd) {
   for (const NodeId id : {kTracker, cluster.get_primary(), kOtherTracker}) stop_node(id);
+  for (const auto& [id, node] : cluster.nodes) node->routing.ready_routers = node->routing.usable_routers = 0b11;
   EXPECT_TRUE(wait_for_expiry());
 }
 
-TEST_F(SilentRouterTest, TrackerThatReturnedThroughOneTrackerHoldsExpiryUntilItStopsAgain) {
+TEST_F(SilentRouterTest, TrackerThatReturnedThroughOneTrackerHoldsExpiryUntilItJoins) {
   stop_node(kTracker);
   return_through_backup();
   expect_lasting_hold();
   cluster.cut_links.clear();
   ASSERT_TRUE(cluster.run_until([this] { return cluster.are_all_ready(); }));
-  stop_node(kTracker);
   EXPECT_TRUE(wait_for_expiry());
 }
 
@@ -188,15 +189,15 @@ TEST_F(SilentRouterTest, HoldOutlastsACrashOfTheOnlyWitnessOfAReturn) {
   expect_lasting_hold();
 }
 
-TEST_F(SilentRouterTest, TrackerDoesNotReturnThroughATrackerThatHasLeft) {
+TEST_F(SilentRouterTest, TrackerThatReturnsThroughATrackerThatHasLeftHoldsExpiry) {
   stop_node(kTracker);
   leave_membership(backup);
   for (const NodeId peer : {0, 1, 2, 3, 4, 5, 7}) {
     if (peer != backup) cluster.cut_link(backup, peer);
   }
   cut_off_tracker(backup);
-  const TestNode& tracker = start_node(kTracker);
-  EXPECT_FALSE(cluster.run_until([&] { return tracker.lease.is_serving; }));
+  start_node(kTracker);
+  expect_lasting_hold();
 }
 
 TEST_F(SilentRouterTest, TrackerThatHasLeftResumesOnlyWithAWitness) {

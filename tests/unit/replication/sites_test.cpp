@@ -279,6 +279,22 @@ TEST_F(SitesTest, SessionFromDuringACutLastsOneTimeoutAfterTheSameProcessesHaveR
   EXPECT_TRUE(wait_for_expiry(1, 10s));
 }
 
+TEST_F(SitesTest, SessionFromDuringACutLastsOneTimeoutAfterProcessesThatNeverJoinedHaveReturned) {
+  const size_t primary_site = get_primary_site();
+  const size_t site = (primary_site + 1) % kSiteCount;
+  kill_site(site);
+  cluster.run_for(5s);
+  start_site(site);
+  cluster.run_for(150ms);
+  cut_off_site(site);
+  submit_sessions(primary_site, 1);
+  cluster.run_for(25s);
+  cluster.cut_links.clear();
+  ASSERT_TRUE(cluster.run_until([this] { return cluster.are_all_ready(); }));
+  EXPECT_FALSE(wait_for_expiry(1, 9s));
+  EXPECT_TRUE(wait_for_expiry(1, 10s));
+}
+
 TEST_F(SitesTest, SessionExpiresWithinItsBoundAfterAReturnOfThreeQuartersOfATimeout) {
   expect_expiry_after_return(7500ms);
 }

@@ -1,0 +1,129 @@
+#include <gtest/gtest.h>
+
+#include "tests/unit/replication/test_cluster.h"
+
+namespace seawall::replication {
+namespace {
+
+constexpr NodeId kFilter = 3;
+constexpr NodeId kTracker = 5;
+constexpr auto kIdleTimeout = 10s;
+constexpr auto kExpiryBound = 2 * kIdleTimeout + 2s;
+
+/// Voters 0 to 2, filters 3 and 4, and a tracker without a vote. The table has one idle session.
+class FixedMirrorTest : public testing::Test {
+ protected:
+  FixedMirrorTest() {
+    cluster.options.roster.nodes.at(kTracker).kind = NodeKind::kNonVotingTracker;
+    cluster.limits.timeouts.fill(kIdleTimeout);
+    cluster.start_all();
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
+  }
+
+  bool wait_for_expiry(Duration timeout) {
+    const auto has_expired = [this] {
+      const auto session = cluster.get_node(4).table.find({Address::from_ipv4(1), Address::from_ipv4(0)});
+      return !session || !session->is_live;
+    };
+    return cluster.run_until(has_expired, timeout);
+  }
+  /// Only the tracker's own cluster file has the tap.
+  void connect_tap() {
+    cluster.get_node(kTracker).routing.fixed_mirror_trackers = NodeSet().set(kTracker);
+    cluster.run_for(100ms);
+  }
+  void end_tracker_bfd() {
+    for (const NodeId id : {0, 1, 2, 5}) cluster.get_node(id).routing = kUnrouted;
+  }
+  void leave_membership(NodeId id) {
+    ASSERT_EQ(cluster.run_request(id, &Replica::finish_drain).outcome, RequestOutcome::kSucceeded);
+  }
+  void stop_node(NodeId id) {
+    leave_membership(id);
+    cluster.kill_node(id);
+  }
+  void cut_off_tracker() {
+    for (NodeId peer = 0; peer < kTracker; ++peer) cluster.cut_link(kTracker, peer);
+  }
+  bool is_expiry_held() { return cluster.get_node(4).get_status().hold_remaining > 0s; }
+
+  TestCluster cluster{3, 3};
+};
+
+TEST_F(FixedMirrorTest, SessionExpiresAfterTheDeathOfATrackerWhoseMirrorHasMoved) {
+  cluster.kill_node(kTracker);
+  EXPECT_TRUE(wait_for_expiry(kExpiryBound));
+}
+
+TEST_F(FixedMirrorTest, StopOfATrackerWhoseMirrorHasMovedStartsNoHold) {
+  stop_node(kTracker);
+  EXPECT_FALSE(cluster.run_until([this] { return is_expiry_held(); }, 2s));
+}
+
+TEST_F(FixedMirrorTest, CutOffTrackerWithATapHoldsExpiryUntilItReturns) {
+  connect_tap();
+  cut_off_tracker();
+  EXPECT_FALSE(wait_for_expiry(3 * kExpiryBound));
+  cluster.cut_links.clear();
+  EXPECT_FALSE(wait_for_expiry(kIdleTimeout));
+  EXPECT_TRUE(wait_for_expiry(kExpiryBound - kIdleTimeout));
+}
+
+TEST_F(FixedMirrorTest, TapHoldsExpiryAfterARestartOfEachVoter) {
+  connect_tap();
+  cluster.kill_node(kTracker);
+  for (const NodeId voter : {0, 1, 2}) {
+    cluster.start_node(voter);
+    ASSERT_TRUE(cluster.run_until([this] { return cluster.are_all_ready(); }));
+    cluster.run_for(500ms);
+  }
+  EXPECT_FALSE(wait_for_expiry(3 * kExpiryBound));
+}
+
+TEST_F(FixedMirrorTest, TrackerThatReturnedWithoutItsTapHoldsNoExpiry) {
+  connect_tap();
+  cluster.start_node(kTracker);
+  ASSERT_TRUE(cluster.run_until([this] { return cluster.are_all_ready(); }));
+  cluster.kill_node(kTracker);
+  EXPECT_TRUE(wait_for_expiry(kExpiryBound));
+}
+
+TEST_F(FixedMirrorTest, StoppedTrackerOfAStaticMirrorHoldsExpiryUntilItReturns) {
+  end_tracker_bfd();
+  stop_node(kTracker);
+  EXPECT_FALSE(wait_for_expiry(3 * kExpiryBound));
+  cluster.start_node(kTracker).routing = kUnrouted;
+  EXPECT_FALSE(wait_for_expiry(kIdleTimeout));
+  EXPECT_TRUE(wait_for_expiry(kExpiryBound - kIdleTimeout));
+}
+
+TEST_F(FixedMirrorTest, RestartWithinOneTickStartsAHoldWithAStaticMirror) {
+  end_tracker_bfd();
+  const auto get_tick = [this] { return cluster.get_node(4).table.get_clock().tick; };
+  ASSERT_TRUE(cluster.run_until([&, tick = get_tick()] { return get_tick() != tick; }));
+  const Tick tick = get_tick();
+  leave_membership(kTracker);
+  cluster.get_node(kTracker).replica.cancel_drain(cluster.now);
+  ASSERT_TRUE(cluster.run_until([this] { return cluster.are_all_ready(); }));
+  ASSERT_EQ(get_tick(), tick);
+  EXPECT_TRUE(cluster.run_until([this] { return is_expiry_held(); }, 1s));
+}
+
+TEST_F(FixedMirrorTest, StopThatWaitsForNoRouterStartsAHold) {
+  cluster.run_request(kTracker, &Replica::start_shutdown);
+  stop_node(kTracker);
+  EXPECT_TRUE(cluster.run_until([this] { return is_expiry_held(); }, 1s));
+  EXPECT_TRUE(wait_for_expiry(kExpiryBound - 1s));
+}
+
+TEST_F(FixedMirrorTest, RouterThatOnlyTheMissingNodeListsHoldsExpiry) {
+  Routing& routing = cluster.get_node(kFilter).routing;
+  routing.listed_routers = routing.ready_routers = routing.usable_routers = 0b11;
+  cluster.run_for(100ms);
+  cluster.kill_node(kFilter);
+  EXPECT_FALSE(wait_for_expiry(3 * kExpiryBound));
+}
+
+}  // namespace
+}  // namespace seawall::replication
