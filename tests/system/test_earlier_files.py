@@ -1,4 +1,4 @@
-"""This build opens the files that the builds of commits a0f182e, 1fad856 and 6a3d1eb wrote. Never regenerate them.
+"""This build opens the files that commits a0f182e, 1fad856, 6a3d1eb and f719d86 wrote. Never regenerate them.
 
 Each fixture is the directory of a stopped loopback cluster. Of its secrets it has only the key, on which the images'
 digests depend. It began with two trackers and filter-1. The operator added filter-2, pushed rule set 2, added a server,
@@ -6,6 +6,7 @@ imported sessions, bypassed filter-2, and started an upgrade whose restart comma
 tests/unit/storage/earlier_history_test.cpp reads its history, which a running tracker would delete for its age.
 That of 6a3d1eb also has a server's mode, a shared address, an attack, a rotated key and the marker of a crash. It lacks
 admission/hints, which is valid for 10 s. Only the program's path in run/upgrade.json and the boot id were edited.
+That of f719d86 has the same, and a rule set of format 3 and the filters' `last-insert`.
 """
 
 import json
@@ -19,7 +20,7 @@ import pytest
 from local_cluster import REPOSITORY, LocalCluster, wait_until
 from probe_network import Network
 
-FIXTURES = [REPOSITORY / f"tests/fixtures/commit-{commit}" for commit in ("a0f182e", "1fad856", "6a3d1eb")]
+FIXTURES = [REPOSITORY / f"tests/fixtures/commit-{commit}" for commit in ("a0f182e", "1fad856", "6a3d1eb", "f719d86")]
 RELEASED_FIXTURE = FIXTURES[1]
 NEXT_HOP = ("127.0.0.1", 9401)
 

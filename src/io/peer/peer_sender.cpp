@@ -27,7 +27,7 @@ void encrypt_messages(const std::vector<replication::SharedBytes>& messages, rep
   const uint8_t wire_version = session.get_wire_version();
   for (const replication::SharedBytes& message : messages) {
     // Soft state has an encoding of its own, whose unknown types are ignored.
-    if (channel == replication::Channel::kSoftState) {
+    if (wire_version == replication::kWireFormatVersion || channel == replication::Channel::kSoftState) {
       session.write_message(*message);
     } else if (const replication::SharedBytes downgraded = replication::downgrade_message(message, wire_version)) {
       session.write_message(*downgraded);

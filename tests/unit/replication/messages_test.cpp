@@ -52,6 +52,22 @@ TEST(MessagesTest, FormatVersionTwoIsUnchanged) {
   EXPECT_EQ(XXH3_64bits(all.data(), all.size()), 12314054171205300090U);
 }
 
+// The hash is that of the encoder of commit f719d86, which has no base in a rule chunk or its request.
+TEST(MessagesTest, FormatVersionThreeIsUnchanged) {
+  std::vector<Message> messages = make_examples();
+  messages.insert(messages.end(), {RuleChunkRequest{{.version = 2}, 3, 4}, RuleChunk{{.version = 2}, 3, "author"},
+                                   ExtraSessionPart{}, RosterRequest{}, Submit{}, SubmitResult{}, Acknowledge{},
+                                   Fence{}, PreVote{}, PreVoteAnswer{}, HandOver{}, SnapshotRequest{}, SnapshotPart{},
+                                   Request{1, request::Drain{}}, Request{1, request::RemoveNode{}}});
+  Bytes all;
+  for (const Message& message : messages) {
+    const SharedBytes encoded = downgrade_message(encode_message(message), 3);
+    EXPECT_LE(encoded->front(), 3);
+    ByteWriter(all).write_raw(ByteView(*encoded).subspan(1));
+  }
+  EXPECT_EQ(XXH3_64bits(all.data(), all.size()), 4311966275772760649U);
+}
+
 TEST(MessagesTest, VersionOneOfASharedKindIsRead) {
   const std::string encoded = absl::HexStringToBytes("0104010000000200000003000000000000000400000000000000");
   EXPECT_EQ(std::get<Acknowledge>(decode_message(to_byte_view(encoded))).applied, kVersion);

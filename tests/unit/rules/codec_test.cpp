@@ -52,12 +52,12 @@ services = ["udp/1000:source"]
   }
 }
 
-TEST(Codec, KeepsTheRoutingSettingsOfAPrefixInFormat3) {
+TEST(Codec, KeepsTheRoutingSettingsOfAPrefixInFormat4) {
   const std::string common = "version = 1\n[[protected]]\nprefix = '203.0.113.0/24'\n";
   for (const char* setting : {"diversion = 'On-Demand'", "blackhole = true"}) {
     const Spec spec = parse_rules(common + setting, "rules");
     EXPECT_EQ(diff_specs(parse_rules(common, "rules"), spec).size(), 1);
-    EXPECT_EQ(decode_header(encode(spec)).format, 3);
+    EXPECT_EQ(decode_header(encode(spec)).format, 4);
     EXPECT_EQ(decode(encode(spec)), spec);
     EXPECT_EQ(parse_rules(format_rules(spec), "formatted"), spec);
   }

@@ -48,5 +48,10 @@ TEST(EarlierHistory, HasTheSessionsAndEventsOfCommit6a3d1eb) {
                          WallTime{1'799'525'535'403ms}, 35'276ms, 5000);
 }
 
+TEST(EarlierHistory, HasTheSessionsAndEventsOfCommitf719d86) {
+  expect_earlier_history("f719d86", "sessions-0000000001-1799580482115", 0x2600e37340201daf,
+                         WallTime{1'799'580'483'387ms}, 34'700ms, 5000);
+}
+
 }  // namespace
 }  // namespace seawall::storage
