@@ -64,7 +64,7 @@ def find_free_base_port() -> int:
     """Returns the first of PORT_BLOCK_SIZE unused loopback ports below the ephemeral range."""
     ephemeral_port_min = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
     base_ports = range(10000, ephemeral_port_min - PORT_BLOCK_SIZE, PORT_BLOCK_SIZE)
-    for base_port in random.sample(base_ports, len(base_ports)):
+    for base_port in random.SystemRandom().sample(base_ports, len(base_ports)):
         with contextlib.suppress(OSError):
             for port in range(base_port, base_port + PORT_BLOCK_SIZE):
                 for socket_type in (socket.SOCK_STREAM, socket.SOCK_DGRAM):

@@ -1,0 +1,29 @@
+# A clock for real-time tests on a noisy host
+
+**Problem.** Three of four full test runs failed on a virtual machine whose host took 10% or more of the CPU time in 13% of 91 minutes.
+Two stalls of 50 ms fail a scenario, because BFD must detect a failure in 60 ms.
+
+| Option | Result |
+|---|---|
+| Start each test after a quiet interval | After 15 quiet seconds, steal reached 10% within 60 s in 12% of cases |
+| Excuse failures near a stall | Leaves 100% of a run unjudged under 30% steal |
+| Expect four tests to fail above 2% steal | Accepted any failed assertion, and eleven others failed next. Removed. |
+| Stop the clock whenever a real-time heartbeat is late | Passed, but a model tester hid 150 ms of BPF softirq, and real-time saturation, behind it. Two instances deadlocked. |
+| **Hold the clock, then count whatever `/proc/stat` does not show as steal** | Chosen |
+
+**Design.** The kernel learns of steal time only when the core returns, so the proof comes after the stall. The clock is held on suspicion,
+and jumps forward by the unproved part. Holding the other cores would turn every long kernel section into a pause of the whole cluster, so a
+waiting heartbeat releases a core as soon as its busy ticks rise, which takes about 10 ms. That also ends a deadlock between two instances.
+Steal time that is older than 50 ms proves nothing, and rounding is carried over as an overdraft, so it cannot add up.
+
+**Measured** on 4 cores:
+
+| Stall | Kernel's clock | Excluded |
+|---|---|---|
+| BPF socket filters in one softirq | 253 ms | 10 ms |
+| A real-time thread above the heartbeat | 411 ms | 11 ms |
+| A real-time and a normal thread on one core | 3.5 s | 5 ms |
+| Declared stalls of 5 to 100 ms, 30% of the time, through `primary-failure` and the independent fault check | 205 s | 60 s; all 72 tests passed |
+
+**Not covered.** A host that is merely slow; stalls that it does not report as steal, such as its own page faults; and a core that waits for a
+lock which another worker's stolen core holds.

@@ -1,0 +1,64 @@
+#include "tests/steal_free_clock/cpu_accounting.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <stdexcept>
+#include <string>
+#include <utility>
+
+#include "tests/steal_free_clock/shared_clock.h"
+
+namespace seawall::steal_free_clock {
+
+static const int64_t kStatUnitNs = kSecondNs / sysconf(_SC_CLK_TCK);
+
+CpuTimes read_cpu_times(int cpu) {
+  const std::string expected_name = "cpu" + std::to_string(cpu);
+  std::ifstream file("/proc/stat");
+  std::string name;
+  while (file >> name && name != expected_name) std::getline(file, name);
+  int64_t user = 0;
+  int64_t nice = 0;
+  int64_t system = 0;
+  int64_t idle = 0;
+  int64_t io_wait = 0;
+  int64_t interrupt = 0;
+  int64_t softirq = 0;
+  int64_t steal = 0;
+  if (!(file >> user >> nice >> system >> idle >> io_wait >> interrupt >> softirq >> steal)) {
+    throw std::runtime_error("/proc/stat has no row " + expected_name);
+  }
+  return {(user + nice + system + interrupt + softirq) * kStatUnitNs, steal * kStatUnitNs};
+}
+
+StealAccount::StealAccount(int cpu) : cpu_(cpu) {
+  if (const char* path = std::getenv(kDeclaredStallsVariable)) {
+    declared_stalls_.open(path);
+    if (!declared_stalls_) throw std::runtime_error(std::string("cannot open the declared stalls ") + path);
+  }
+  previous_steal_ns_ = read_steal_ns();
+}
+
+int64_t StealAccount::read_steal_ns() {
+  int cpu = 0;
+  double start_seconds = 0;
+  double end_seconds = 0;
+  char comma = 0;
+  while (has_declared_stalls() && declared_stalls_ >> cpu >> comma >> start_seconds >> comma >> end_seconds) {
+    if (cpu == cpu_) declared_ns_ += static_cast<int64_t>((end_seconds - start_seconds) * kSecondNs);
+  }
+  declared_stalls_.clear();
+  return read_cpu_times(cpu_).steal_ns + declared_ns_;
+}
+
+int64_t StealAccount::prove_stall(int64_t duration_ns) {
+  const int64_t steal_ns = read_steal_ns();
+  const int64_t balance_ns = steal_ns - std::exchange(previous_steal_ns_, steal_ns) - overdraft_ns_;
+  const int64_t proved_ns = std::min(duration_ns, balance_ns + kStatUnitNs);
+  overdraft_ns_ = std::max<int64_t>(proved_ns - balance_ns, 0);
+  return proved_ns;
+}
+
+}  // namespace seawall::steal_free_clock

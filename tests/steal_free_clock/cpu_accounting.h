@@ -1,0 +1,42 @@
+/// The evidence of who had a CPU: the kernel's counters in /proc/stat, and the stalls that a test tool declares.
+#pragma once
+
+#include <cstdint>
+#include <fstream>
+
+namespace seawall::steal_free_clock {
+
+/// Names a file to which a tool that emulates steal time appends `cpu,start,end` after each stall, in seconds of
+/// CLOCK_MONOTONIC.
+inline constexpr const char* kDeclaredStallsVariable = "SEAWALL_DECLARED_STALLS";
+
+struct CpuTimes {
+  int64_t busy_ns = 0;  ///< Rises only while the CPU executes this machine's code, in any context.
+  int64_t steal_ns = 0;
+};
+
+CpuTimes read_cpu_times(int cpu);
+
+/// Compares one CPU's stalls with its steal time. Their proved parts never add up to more than the steal time plus
+/// one unit of /proc/stat.
+class StealAccount {
+ public:
+  explicit StealAccount(int cpu);
+
+  [[nodiscard]] bool has_declared_stalls() const { return declared_stalls_.is_open(); }
+  /// Returns how much of a stall of `duration_ns`, which has just ended, the host took. The rest of the steal time
+  /// since the previous call is discarded, so it cannot excuse a later stall.
+  int64_t prove_stall(int64_t duration_ns);
+
+ private:
+  int64_t read_steal_ns();
+
+  int cpu_;
+  std::ifstream declared_stalls_;
+  int64_t declared_ns_ = 0;
+  int64_t previous_steal_ns_ = 0;
+  /// The proved time minus the steal time, which /proc/stat rounds down.
+  int64_t overdraft_ns_ = 0;
+};
+
+}  // namespace seawall::steal_free_clock
