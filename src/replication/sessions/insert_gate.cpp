@@ -69,7 +69,9 @@ void InsertGate::update_gate() {
     const Summary& summary = peers_.get_peer(node).summary;
     return peers_.has_timely_polls(node) && !is_current(node) && summary.was_verified && !summary.is_draining;
   });
-  are_filters_behind_ = behind.filter_count > current.filter_count;
+  // Overloaded filters poll too rarely to count as either. While one is current, the silent ones may be dead.
+  are_filters_behind_ = behind.filter_count > current.filter_count ||
+                        (current.filter_count == 0 && peers_.find_used_filters(kMemberLease).any());
   is_view_witnessed_ |= peers_.get_quorums().is_activation_quorum(current);
   is_open_ = peers_.get_quorums().is_insert_quorum(current) && !are_filters_behind_ && !may_route_to_stale_filter() &&
              !must_wait_for_image();

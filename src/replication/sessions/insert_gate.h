@@ -17,7 +17,7 @@ class InsertGate {
   [[nodiscard]] bool is_starting() const {
     return !is_open_ && clock_.is_recent(start_time_, 2 * (kPollInterval + peers_.compute_quorum_delay()));
   }
-  /// Returns true if most of the polling filters that have had a table are not current.
+  /// Returns true if most of the polling filters that have had a table are not current, or if none in use is.
   [[nodiscard]] bool are_filters_behind() const { return are_filters_behind_; }
   /// Returns true once an activation quorum has followed this view, so that no later recovery can overlook it.
   [[nodiscard]] bool is_view_witnessed() const { return is_view_witnessed_; }

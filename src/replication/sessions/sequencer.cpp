@@ -213,6 +213,7 @@ void Sequencer::append_batch(std::vector<Record> records) {
                     .records = std::move(records),
                     .entries = pending_entries_};
   store_.store_uncommitted(batch, encode_message(batch));
+  window_.record_batch(batch.version.index);
   if (!batch.records.empty()) record_index_ = batch.version.index;
   for (const Record& record : batch.records) {
     update_reporters(record);

@@ -1,0 +1,34 @@
+# Flow control by queueing delay
+
+## Problem
+
+The [first window](withdrawals.md#keeping-the-lease) took the whole time from sequencing to a filter's poll for a queue. It subtracted only a declared
+site's round trip, but a site without a voter gets the log over three crossings. On any longer path the window fell to 8 KiB per round trip.
+
+## Design
+
+`DelayWindow` controls one path. The primary has one per filter, and obeys the smallest that is not spare. One window for all filters would
+let a distant filter's delay hide a near one's queue.
+
+- A report gives two bounds. The age of the newest delivered segment includes the wait for the poll, so it only lowers the base delay. The age of the oldest
+  segment in flight excludes that wait, so only it proves a queue.
+- A queue of 35 ms starts a drain. If data that was sent after the drain is still late, the base delay rises.
+- A base delay that has risen is unconfirmed. At the next queue the window falls to 8 KiB until a probe is delivered, as in BBR's ProbeRTT.
+
+## What failed
+
+On the simulated clock of `FlowControlTest`, each row changing the one above:
+
+| Variant | Result |
+|---|---|
+| A minimum over 500 ms, which confirmed the cause | Rejected on paper: a standing queue becomes the minimum, so an import would add 50 ms of queue per period |
+| Drain, then probe; each report releases the window at once | 65,000 of 100,000 joins/s on a route of 57 ms. Large batches made the samples sparse, so each drain seemed to succeed. |
+| A congested window is paced | That route is sustained. But stalls of 50 ms caused probes, and sessions were 442 ms late. |
+| The base delay rises without a probe, which only confirms it later | 149 ms under those stalls. On a full link the base delay drifted from 15 to 80 ms, and filters withdrew. |
+| A drain goes down to 3/4 of the bandwidth-delay product | No withdrawal, at 82% of the link. From idle, three sites without a voter were still 1 s behind after 2 s. |
+| A congested window also grows by half after a round trip without delay, and one report lowers the rate by at most 20% | Those sites catch up in 1.5 s. Chosen. |
+
+## What remains
+
+- From idle, the window starts at 64 KiB per round trip. A step to 300,000 joins/s is late by up to 220 ms at three sites, and by 630 ms if it comes with a voter's death.
+- At 60 ms between sites the lease leaves 40 ms for a queue. Filters whose links are saturated there still leave `ready` briefly.

@@ -1,0 +1,168 @@
+// The rate and the delay of inserts on paths with delay and limited bandwidth, during and after faults.
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "session/entry_codec.h"
+#include "tests/unit/replication/test_cluster.h"
+
+namespace seawall::replication {
+namespace {
+
+SessionKey make_key(uint32_t index) { return {Address::from_ipv4(index), Address::from_ipv4(0)}; }
+
+/// The result of one period of load, at the filter that is furthest behind.
+struct Measurement {
+  double sessions_per_second = 0;
+  /// The most sessions that the filter lacked, as the time in which that many are submitted.
+  int64_t delay_ms_max = 0;
+  bool were_filters_ready = true;
+};
+
+class FlowControlTest : public testing::Test {
+ protected:
+  void start_cluster(size_t session_count_max, std::chrono::seconds idle_timeout = 100s) {
+    cluster.options.max_sessions = session_count_max;
+    cluster.limits.timeouts.fill(idle_timeout);
+    cluster.keeps_images = false;
+    cluster.start_all();
+    cluster.run_for(1s);
+  }
+
+  /// Node i is at site i % 3, and 60 ms from the other sites. Each site has a voter, another tracker and two filters.
+  void start_three_sites(size_t session_count_max) {
+    cluster.options.roster = TestCluster(3, 9).options.roster;
+    for (RosterEntry& node : cluster.options.roster.nodes) {
+      if (node.id >= 3 && node.id < 6) node.kind = NodeKind::kNonVotingTracker;
+      node.descriptor = fmt::format(R"({{"site": "site-{}"}})", node.id % 3);
+    }
+    cluster.get_extra_delay = [](NodeId source, NodeId target) { return source % 3 == target % 3 ? 0ms : 29ms; };
+    start_cluster(session_count_max);
+  }
+
+  std::vector<NodeId> list_nodes(bool is_filter) const {
+    std::vector<NodeId> ids;
+    for (const RosterEntry& node : cluster.options.roster.nodes) {
+      if (cluster.nodes.contains(node.id) && (node.kind == NodeKind::kFilter) == is_filter) ids.push_back(node.id);
+    }
+    return ids;
+  }
+
+  uint64_t count_common_sessions() {
+    uint64_t count = UINT64_MAX;
+    for (const NodeId filter : list_filters())
+      count = std::min(count, cluster.get_node(filter).table.get_counts().total);
+    return count;
+  }
+  std::vector<NodeId> list_filters() const { return list_nodes(true); }
+
+  void limit_filter_rate(size_t sessions_per_second) {
+    for (const NodeId filter : list_filters()) {
+      cluster.get_node(filter).received_bytes_per_second = sessions_per_second * kIpv4EntrySize;
+    }
+  }
+
+  /// The running trackers take turns to confirm the flows of one millisecond.
+  Measurement run_load(size_t joins_per_second, Duration duration) {
+    Measurement measurement;
+    const uint64_t initial_count = count_common_sessions();
+    const std::vector<NodeId> trackers = list_nodes(false);
+    for (int64_t step = 0; step < duration / 1ms; ++step) {
+      std::vector<SessionEntry> entries(joins_per_second / 1000);
+      for (SessionEntry& entry : entries) {
+        entry = {make_key(++submitted_count), {.proof = ProofLevel::kStrong}};
+      }
+      cluster.get_node(trackers[step % trackers.size()])
+          .replica.submit_inserts(entries, InsertKind::kConfirmed, cluster.now);
+      cluster.run_for(1ms);
+      const auto delay_ms = static_cast<int64_t>((submitted_count - count_common_sessions()) / entries.size());
+      measurement.delay_ms_max = std::max(measurement.delay_ms_max, delay_ms);
+      for (const NodeId filter : list_filters()) {
+        measurement.were_filters_ready &= cluster.get_node(filter).lease.get_health(cluster.now) == Health::kReady;
+      }
+    }
+    measurement.sessions_per_second =
+        static_cast<double>(count_common_sessions() - initial_count) / std::chrono::duration<double>(duration).count();
+    return measurement;
+  }
+
+  TestCluster cluster{3, 2};
+  uint32_t submitted_count = 0;
+};
+
+TEST_F(FlowControlTest, BurstOfJoinsIsTimelyWith10MsBetweenNodes) {
+  cluster.link_delay = 4ms;
+  start_cluster(500'000);
+  const Measurement burst = run_load(600'000, 700ms);
+  EXPECT_LT(burst.delay_ms_max, 100);
+  EXPECT_TRUE(burst.were_filters_ready);
+}
+
+TEST_F(FlowControlTest, LongerRouteDoesNotLowerTheRate) {
+  start_cluster(500'000);
+  run_load(100'000, 500ms);
+  cluster.link_delay = 19ms;
+  const Measurement later = run_load(100'000, 3s);
+  EXPECT_LT(later.delay_ms_max, 250);
+  EXPECT_TRUE(later.were_filters_ready);
+}
+
+TEST_F(FlowControlTest, ThreeSitesKeepTheirRateWithoutEitherBackup) {
+  for (const int offset : {1, 2}) {
+    SCOPED_TRACE(offset);
+    cluster.nodes.clear();
+    submitted_count = 0;
+    start_three_sites(900'000);
+    run_load(300'000, 700ms);
+    cluster.kill_node((cluster.get_primary() + offset) % 3);
+    run_load(300'000, 1s);
+    EXPECT_LT(run_load(300'000, 700ms).delay_ms_max, 250);
+  }
+}
+
+TEST_F(FlowControlTest, StandingBacklogUsesTheLinkAndWithdrawsNoFilter) {
+  cluster.link_delay = 4ms;
+  start_cluster(1'000'000);
+  limit_filter_rate(50'000);
+  const Measurement backlog = run_load(60'000, 12s);
+  EXPECT_GT(backlog.sessions_per_second, 35'000);  // Headers and replies take an eighth of the link.
+  EXPECT_TRUE(backlog.were_filters_ready);
+}
+
+TEST_F(FlowControlTest, JitterDoesNotLowerTheRate) {
+  start_cluster(1'300'000);
+  // Every 150 ms, each link stalls for 50 ms.
+  cluster.get_extra_delay = [this](NodeId source, NodeId target) {
+    const Duration phase = (cluster.now.time_since_epoch() + 37ms * (source + 3 * target)) % 150ms;
+    return 4ms + std::max<Duration>(50ms - phase, {});
+  };
+  run_load(300'000, 2s);
+  EXPECT_LT(run_load(300'000, 2s).delay_ms_max, 250);
+}
+
+TEST_F(FlowControlTest, RefreshesFollowFiltersThatAreAllDegraded) {
+  constexpr uint32_t kSessionCount = 200'000;
+  start_cluster(2 * kSessionCount, 10s);
+  run_load(200'000, 1s);
+  cluster.run_for(6s);
+  limit_filter_rate(50'000);
+  for (const NodeId filter : list_filters()) cluster.get_node(filter).send_delay = 130ms;
+  cluster.run_for(1500ms);
+  ASSERT_EQ(cluster.get_node(3).lease.get_health(cluster.now), Health::kDegraded);
+
+  std::vector<SessionKey> keys;
+  for (uint32_t index = 1; index <= kSessionCount; ++index) keys.push_back(make_key(index));
+  std::vector<SessionHit> hits(keys.size());
+  TestNode& primary = cluster.get_node(cluster.get_primary());
+  primary.table.observe(keys, primary.lease.get_observer_mode(cluster.now), hits);
+  const auto count_changes = [](const TestNode& node) { return node.get_status().counters.changes_applied; };
+  const uint64_t initial_count = count_changes(primary);
+  const uint64_t initial_filter_count = count_changes(cluster.get_node(3));
+  cluster.run_for(1s);
+  const uint64_t filter_count = count_changes(cluster.get_node(3)) - initial_filter_count;
+  EXPECT_GT(filter_count, 10'000);
+  EXPECT_LT(count_changes(primary) - initial_count, filter_count + 20'000);
+}
+
+}  // namespace
+}  // namespace seawall::replication
