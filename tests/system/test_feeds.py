@@ -71,6 +71,24 @@ def test_a_failed_empty_or_drastic_update_keeps_the_list_and_warns(cluster, feed
     wait_until(lambda: get_feed_state(cluster).items() >= {"prefix_count": 10, "error": None}.items())
 
 
+def test_a_push_that_allows_the_drastic_update_applies_it(cluster, feed):
+    push_feed(cluster, f'url = "{feed.url}"\nrefresh = "1s"')
+    feed.body = format_hosts(300)
+    wait_until(lambda: get_feed_state(cluster).get("error"))
+    push_feed(cluster, f'url = "{feed.url}"\nrefresh = "24h"\nmax_change_percent = 100', 3)
+    wait_until(lambda: get_feed_state(cluster).items() >= {"prefix_count": 300, "error": None}.items())
+
+
+def test_one_url_may_lose_all_entries_only_with_confirmation(cluster, feed):
+    with run_feed_server() as other:
+        other.body = "192.0.2.9\n"
+        push_feed(cluster, f'url = ["{feed.url}", "{other.url}"]')
+        other.body = "# 0 entries\n"
+        assert "url 2 of the list" in cluster.run("rules", "update-list", "feed", expected_exit_code=1).stderr
+        cluster.run("rules", "update-list", "feed", "--confirm")
+    assert get_feed_state(cluster)["prefix_count"] == 100
+
+
 def test_rollback_undoes_the_last_push_after_100_updates(cluster, feed):
     push_feed(cluster, f'url = "{feed.url}"')
     push_feed(cluster, f'url = "{feed.url}"', 3, '[[rule]]\nname = "mistake"\naction = "deny"\nttl = 7\n')

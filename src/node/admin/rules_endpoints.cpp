@@ -189,7 +189,9 @@ void handle_change(AdminApi& api, RuleChanger& changer, const ChangeRoute& route
                               .operation = route.read_operation(api, request, reply)};
   if (auto* push = std::get_if<rules::Push>(&change.operation)) {
     const auto active = api.get_context().get_rules();
-    fetch_new_feeds(active ? &active->get_spec() : nullptr, *push);
+    fetch_new_feeds(active ? &active->get_spec() : nullptr, *push, change.is_confirmed, [&] {
+      request.memory->reserve_bytes(estimate_rule_set_bytes(api, request.body.size()) + kFetchBytesMax);
+    });
   }
   if (is_dry_run) {
     wait_for_current_rules(api);

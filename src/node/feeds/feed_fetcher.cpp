@@ -14,26 +14,26 @@ constexpr const char* kDefaultAsnDatabase = "/var/lib/GeoIP/GeoLite2-ASN.mmdb";
 
 std::vector<Prefix> download_prefixes(HttpCall call) {
   std::string body;
-  call.idle_timeout = std::chrono::seconds(10);
   call.may_use_proxy = call.is_download = true;
   call.consume_body = [&](std::string_view part) {
     if (body.size() + part.size() > kTextFileBytesMax) throw Error("the reply exceeds {} MiB", kTextFileBytesMax >> 20);
     body += part;
   };
   if (const unsigned status = send_http_call(call).status; status != 200) throw Error("HTTP status {}", status);
-  if (trim_spaces(body).empty()) return {};
+  if (trim_spaces(body).empty()) throw Error("the reply is empty");
   return rules::parse_prefix_list(normalize_text(body, "reply"), "reply");
 }
 
 }  // namespace
 
-std::vector<Prefix> fetch_feed(const std::string& name, const rules::FeedSource& source,
+std::vector<Prefix> fetch_feed(const std::string& name, const rules::Feed& feed, bool is_confirmed,
                                std::chrono::milliseconds timeout, const std::stop_token& stop_token) {
+  const rules::FeedSource& source = feed.source;
   std::vector<Prefix> prefixes;
   const auto add_part = [&](const std::string& part_name, const auto& list_prefixes) {
     try {
       const std::vector<Prefix> part = list_prefixes();
-      if (part.empty()) throw Error("the result is empty");
+      if (part.empty() && !is_confirmed && feed.max_change_percent < 100) throw Error("the result is empty");
       prefixes.insert(prefixes.end(), part.begin(), part.end());
     } catch (const Error& error) {
       throw Error("cannot fetch {} of the list {}: {}", part_name, name, error.what());
@@ -41,7 +41,8 @@ std::vector<Prefix> fetch_feed(const std::string& name, const rules::FeedSource&
   };
   for (size_t index = 0; index < source.urls.size(); ++index) {
     add_part(source.urls.size() == 1 ? "the url" : fmt::format("url {}", index + 1), [&] {
-      return download_prefixes({.url = source.urls[index], .total_timeout = timeout, .stop_token = stop_token});
+      return download_prefixes(
+          {.url = source.urls[index], .idle_timeout = timeout, .total_timeout = timeout, .stop_token = stop_token});
     });
   }
   const auto get_path = [&](const char* fallback) { return source.database.empty() ? fallback : source.database; };
@@ -50,18 +51,23 @@ std::vector<Prefix> fetch_feed(const std::string& name, const rules::FeedSource&
              [&] { return list_country_networks(get_path(kDefaultCountryDatabase), source.countries); });
   if (!source.asns.empty())
     add_part("the asns", [&] { return list_asn_networks(get_path(kDefaultAsnDatabase), source.asns); });
+  if (prefixes.empty()) throw Error("cannot fetch the list {}: the result is empty", name);
   rules::sort_unique(prefixes);
   return prefixes;
 }
 
-void fetch_new_feeds(const rules::Spec* active, rules::Push& push) {
+void fetch_new_feeds(const rules::Spec* active, rules::Push& push, bool is_confirmed,
+                     const std::function<void()>& reserve_memory) {
   if (rules::decode_header(push.encoded_spec).format < 3) return;  // It has no feed, and may be slow to decode.
   rules::Spec spec = rules::decode(push.encoded_spec);
   for (const auto& [name, feed] : spec.feeds) {
     std::vector<Prefix>& prefixes = spec.lists.at(name);
-    if (active != nullptr && rules::has_feed_source(*active, name, feed.source)) continue;
-    if (prefixes.empty() || (active != nullptr && !push.is_rollback))
-      prefixes = fetch_feed(name, feed.source, kCommandFetchTimeout);
+    if (active != nullptr && rules::has_feed_source(*active, name, feed.source)) {
+      if (!push.is_rollback) prefixes.clear();  // The primary keeps its own, or refuses the push if it has none.
+    } else if (prefixes.empty() || (active != nullptr && !push.is_rollback)) {
+      reserve_memory();
+      prefixes = fetch_feed(name, feed, is_confirmed, kCommandFetchTimeout);
+    }
   }
   push.encoded_spec = rules::encode(spec);
 }

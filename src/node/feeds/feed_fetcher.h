@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -13,13 +14,18 @@ namespace seawall {
 /// Below the timeouts of `seawall rules`, with room for the change itself.
 inline constexpr std::chrono::seconds kCommandFetchTimeout{20};
 
-/// Returns the sorted prefixes of the feed `name`. Throws an Error if a part fails or has no prefix. The text omits the
-/// path and the credentials of a URL.
-std::vector<Prefix> fetch_feed(const std::string& name, const rules::FeedSource& source,
+/// The peak memory of one download: the reply, and its normalized copy.
+inline constexpr size_t kFetchBytesMax = 2 * kTextFileBytesMax;
+
+/// Returns the sorted prefixes of the feed `name`. Throws an Error if a part fails, if all have no prefix, or if one
+/// has none unless `is_confirmed` or the feed allows any change. The text omits the path and the credentials of a URL.
+std::vector<Prefix> fetch_feed(const std::string& name, const rules::Feed& feed, bool is_confirmed,
                                std::chrono::milliseconds timeout, const std::stop_token& stop_token = {});
 
 /// Fetches the feeds of `push` whose source `active` lacks. A rollback, and the first push of a cluster, whose `active`
-/// is null, may come when a source is down, so they keep the prefixes that they have.
-void fetch_new_feeds(const rules::Spec* active, rules::Push& push);
+/// is null, may come when a source is down, so they keep the prefixes that they have. `reserve_memory` runs before each
+/// download.
+void fetch_new_feeds(const rules::Spec* active, rules::Push& push, bool is_confirmed,
+                     const std::function<void()>& reserve_memory);
 
 }  // namespace seawall

@@ -57,7 +57,7 @@ void FeedUpdater::refresh_due_feed(const std::stop_token& stop_token) {
   MemoryReservation memory(budget);
   try {
     update_feed(name, {.author = "seawall"}, memory, nullptr, stop_token);
-  } catch (const Error& error) {
+  } catch (const std::exception& error) {
     if (!stop_token.stop_requested()) record_attempt(name, error.what());
   }
   release_thread_free_memory();
@@ -76,12 +76,16 @@ std::string FeedUpdater::update_schedules() {
   const bool is_takeover = !std::exchange(was_primary_, is_primary);
   const std::lock_guard lock(mutex_);
   std::erase_if(schedules_, [&](const auto& entry) {
-    return !is_primary || !spec.feeds.contains(entry.first) || spec.feeds.at(entry.first) != entry.second.feed;
+    return !is_primary || !rules::has_feed_source(spec, entry.first, entry.second.feed.source);
   });
   if (!is_primary) return "";
   for (const auto& [name, feed] : spec.feeds) {
     const Instant due_time = is_takeover ? get_due_time(feed, kTakeoverDelay) : get_due_time(feed);
-    schedules_.try_emplace(name, Schedule{feed, spec.lists.at(name).empty() ? Instant{} : due_time});
+    Schedule& schedule =
+        schedules_.try_emplace(name, Schedule{feed, spec.lists.at(name).empty() ? Instant{} : due_time}).first->second;
+    // New options may allow the update that has failed.
+    if (std::exchange(schedule.feed, feed) != feed)
+      schedule.due_time = schedule.error.empty() ? std::min(schedule.due_time, due_time) : Instant{};
   }
   const auto next = std::ranges::min_element(schedules_, {}, [](const auto& entry) { return entry.second.due_time; });
   return next != schedules_.end() && next->second.due_time <= read_clock() ? next->first : "";
@@ -98,13 +102,13 @@ rules::ChangeResult FeedUpdater::update_feed(const std::string& name, rules::Cha
   auto spec = get_spec();
   if (!spec->feeds.contains(name))
     throw HttpError(kHttpNotFound, "no list with url, countries or asns is named " + quote_value(name));
-  rules::FeedUpdate update{.name = name,
-                           .source = spec->feeds.at(name).source,
-                           .expected_hash = rules::hash_feed_prefixes(spec->lists.at(name))};
+  const rules::Feed feed = spec->feeds.at(name);
+  rules::FeedUpdate update{
+      .name = name, .source = feed.source, .expected_hash = rules::hash_feed_prefixes(spec->lists.at(name))};
   spec.reset();  // The next activation frees it.
   const Instant start_time = read_clock();
-  update.prefixes =
-      fetch_feed(name, update.source, response != nullptr ? kCommandFetchTimeout : kRefreshFetchTimeout, stop_token);
+  update.prefixes = fetch_feed(name, feed, request.is_confirmed,
+                               response != nullptr ? kCommandFetchTimeout : kRefreshFetchTimeout, stop_token);
   spec = get_spec();
   rules::ChangeResult result{.version = spec->version};
   const auto list = spec->lists.find(name);
@@ -163,7 +167,7 @@ void FeedUpdater::send_lists(const HttpRequest& request, HttpResponse& response)
 void FeedUpdater::handle_update(const HttpRequest& request, HttpResponse& response) {
   request.refuse_unknown_parameters({"name", "author", "confirm", "request_id"});  // A repetition changes nothing.
   wait_for_current_rules(api_);
-  request.memory->reserve_bytes(estimate_rule_set_bytes(api_) + kTextFileBytesMax);
+  request.memory->reserve_bytes(estimate_rule_set_bytes(api_) + kFetchBytesMax);
   const rules::ChangeResult result =
       update_feed(request.get_parameter("name"),
                   {.author = read_author(request), .is_confirmed = request.get_integer("confirm", 0) != 0},

@@ -34,7 +34,10 @@ double sum_sizes(std::span<const Prefix> prefixes, const SizeMeasure& measure) {
 
 bool has_feed_source(const Spec& spec, const std::string& name, const FeedSource& source) {
   const auto feed = spec.feeds.find(name);
-  return feed != spec.feeds.end() && feed->second.source == source;
+  if (feed == spec.feeds.end()) return false;
+  FeedSource listed = feed->second.source;
+  if (std::ranges::is_permutation(listed.urls, source.urls)) listed.urls = source.urls;
+  return listed == source;
 }
 
 uint64_t hash_feed_prefixes(const std::vector<Prefix>& prefixes) {
@@ -43,8 +46,9 @@ uint64_t hash_feed_prefixes(const std::vector<Prefix>& prefixes) {
 }
 
 void keep_feed_prefixes(const Spec& current, Spec& file) {
-  for (const auto& [name, feed] : file.feeds) {
+  for (auto& [name, feed] : file.feeds) {
     if (has_feed_source(current, name, feed.source)) {
+      feed.source = current.feeds.at(name).source;
       file.lists.at(name) = current.lists.at(name);
     } else if (file.lists.at(name).empty()) {
       throw Error("the list {} was not fetched, because another push has changed it meanwhile; repeat the push", name);
@@ -56,11 +60,17 @@ std::vector<std::string> find_feed_hazards(const std::string& name, const Feed& 
                                            std::span<const Prefix> old_prefixes, std::span<const Prefix> new_prefixes) {
   std::vector<std::string> hazards;
   if (old_prefixes.empty()) return hazards;  // A cluster's initial file is not fetched by a push.
+  // A message that parses as a list names few addresses, and none of the listed ones.
+  const bool is_replaced =
+      new_prefixes.size() < old_prefixes.size() &&
+      std::ranges::none_of(
+          new_prefixes, [&](const Prefix& prefix) { return std::ranges::binary_search(old_prefixes, prefix); });
   for (const SizeMeasure& measure : kSizeMeasures) {
     const double old_size = sum_sizes(old_prefixes, measure);
     const double new_size = sum_sizes(new_prefixes, measure);
     const double change = std::abs(new_size - old_size);
-    if (change > measure.negligible_change && 100 * change > feed.max_change_percent * std::max(old_size, new_size)) {
+    if ((is_replaced || change > measure.negligible_change) &&
+        100 * change > feed.max_change_percent * std::max(old_size, new_size)) {
       hazards.push_back(fmt::format("change the list {} from {:.0f} to {:.0f} {}, more than max_change_percent = {}",
                                     name, old_size, new_size, measure.unit, feed.max_change_percent));
     }

@@ -9,7 +9,7 @@
 
 namespace seawall::rules {
 
-/// Returns whether `spec` has a feed `name` with `source`.
+/// Returns whether `spec` has a feed `name` with `source`, in any order of the URLs.
 bool has_feed_source(const Spec& spec, const std::string& name, const FeedSource& source);
 
 /// Returns a hash below 2^63.

@@ -23,11 +23,13 @@ std::optional<Feed> read_feed(const TomlTable& table) {
     table.fail("a feed takes no prefixes or files; put them into a second list, and name both in the rule");
   Feed feed;
   FeedSource& source = feed.source;
-  for (const TomlValue& value : table.get_list("url")) source.urls.emplace_back(trim_spaces(value.as_string()));
+  for (const TomlValue& value : table.get_list("url")) {  // Errors name a URL by its index.
+    const std::string url(trim_spaces(value.as_string()));
+    if (std::ranges::count(source.urls, url) == 0) source.urls.push_back(url);
+  }
   for (const TomlValue& value : table.get_list("countries"))
     source.countries.push_back(value.parse_with(to_upper_case));
   for (const TomlValue& value : table.get_list("asns")) source.asns.push_back(value.parse_with(parse_asn));
-  sort_unique(source.urls);
   sort_unique(source.countries);
   sort_unique(source.asns);
   source.database = table.get_string("database", "");

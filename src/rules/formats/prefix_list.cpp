@@ -2,13 +2,17 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <arpa/inet.h>
 
 #include <algorithm>
+#include <bit>
+#include <climits>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "config/csv_reader.h"
 #include "config/text_input.h"
 #include "rules/model/spec.h"
 
@@ -19,6 +23,9 @@ using nlohmann::json;
 
 constexpr int kJsonDepthMax = 32;
 constexpr size_t kEntryLengthMax = 100;
+/// Of a line of text, and of JSON between two quotes. The memory of both readers is a multiple of this.
+constexpr size_t kTokenBytesMax = size_t{1} << 20;
+constexpr std::string_view kCellDelimiters = ",;\t|";
 
 /// Tells an entry from another column or value. Unlike parse_address, it is fast for text that is no address.
 bool starts_with_address(std::string_view text, std::string_view separators = "/-") {
@@ -27,63 +34,183 @@ bool starts_with_address(std::string_view text, std::string_view separators = "/
   return inet_pton(start.find(':') == std::string::npos ? AF_INET : AF_INET6, start.c_str(), &address) == 1;
 }
 
+/// Also holds for an address with a port, and for four numbers that are no valid address.
+bool resembles_address(std::string_view text) {
+  if (text.starts_with('[')) return starts_with_address(text.substr(1), "]");
+  const std::string_view start = text.substr(0, text.find_first_of(":/-, "));
+  return (std::ranges::count(start, '.') == 3 && start.find_first_not_of("0123456789.") == std::string_view::npos) ||
+         starts_with_address(text, "/-%, ");
+}
+
+bool is_single_address(std::string_view entry) { return entry.find_first_of("/-") == std::string_view::npos; }
+
+bool is_number(std::string_view text) { return !text.empty() && std::ranges::all_of(text, absl::ascii_isdigit); }
+
+/// A semicolon that a number or an address follows is a delimiter, and starts no comment.
+std::string_view remove_comment(std::string_view line) {
+  line = line.substr(0, line.find('#'));
+  const size_t semicolon = line.find(';');
+  if (semicolon == 0 || semicolon == std::string_view::npos) return line.substr(0, semicolon);
+  const size_t cell_end = line.find(';', semicolon + 1);
+  const auto words = split_words(line.substr(0, cell_end).substr(semicolon + 1), " \t\"");
+  return line.substr(0,
+                     words.size() == 1 && (is_number(words[0]) || resembles_address(words[0])) ? cell_end : semicolon);
+}
+
 /// Spaces around the "/" of a prefix or the "-" of a range separate no columns.
 std::vector<std::string> split_columns(std::string_view line) {
   const auto is_joiner = [](char character) { return character == '/' || character == '-'; };
   std::vector<std::string> columns;
-  for (const std::string_view word : split_words(line, " \t,|\"")) {
+  for (const std::string_view word : split_words(line, " \t,;|\"")) {
     if (columns.empty() || (!is_joiner(columns.back().back()) && !is_joiner(word.front()))) columns.emplace_back();
     columns.back() += word;
   }
   return columns;
 }
 
+/// Returns whether `size` may be the prefix length or the address count of a network that starts at `address`.
+bool may_be_network_size(const Address& address, uint32_t size) {
+  const uint32_t bit_count = address.is_ipv4() ? 32 : 128;
+  const uint32_t zero_count = address.low != 0 ? std::countr_zero(address.low) : 64 + std::countr_zero(address.high);
+  if (size <= bit_count) return size >= 8 && bit_count - size <= zero_count;
+  return address.is_ipv4() && size % 256 == 0 && zero_count >= 8;
+}
+
+void require_short_json_tokens(std::string_view text) {
+  size_t token_start = 0;
+  for (size_t index = 0; index < text.size(); ++index) {
+    if (text[index] == '"') token_start = index;
+    if (text[index] == '\\') ++index;
+    if (index - token_start > kTokenBytesMax) throw Error("a JSON value exceeds {} bytes", kTokenBytesMax);
+  }
+}
+
 class PrefixCollector {
  public:
   /// Reads the column that is a prefix, an address or a range.
   void read_line(std::string_view line) {
-    const std::vector<std::string> columns = split_columns(line.substr(0, line.find_first_of("#;")));
+    if (line.size() > kTokenBytesMax) throw Error("the line exceeds {} bytes", kTokenBytesMax);
+    const std::vector<std::string> columns = split_columns(remove_comment(line));
+    has_comment_line_ |= line.starts_with('#') || line.starts_with(';');
     if (columns.empty()) return;
-    const auto is_entry = [](const std::string& column) { return starts_with_address(column); };
-    const auto entry = std::ranges::find_if(columns, is_entry);
-    const bool is_heading = std::exchange(may_have_heading_, false) && entry == columns.end() &&
-                            columns[0].find_first_of("0123456789:<") == std::string::npos &&
-                            line.find_first_of(",;\t|") != std::string_view::npos;
-    if (is_heading) return;
+    const auto entry = std::ranges::find_if(columns, resembles_address);
+    if (std::exchange(may_have_heading_, false) && entry == columns.end() && is_heading(line, columns)) {
+      has_heading_ = true;
+      return;
+    }
     if (entry == columns.end()) return add_entry(columns[0]);  // It throws.
-    if (std::none_of(entry + 1, columns.end(), is_entry)) return add_entry(*entry);
-    if (!is_first_last_length(columns))
-      throw Error("{} has several addresses; write one per line, and a range as FIRST-LAST", quote_value(line));
-    add_entry(fmt::format("{}/{}", columns[0], columns[2]));
+    if (std::any_of(entry + 1, columns.end(), resembles_address)) {
+      if (!is_first_last_length(columns))
+        throw Error("{} has several addresses; write one per line, and a range as FIRST-LAST", quote_value(line));
+      return add_entry(fmt::format("{}/{}", columns[0], columns[2]));
+    }
+    add_entry(*entry);
+    inspect_row(line, columns, entry - columns.begin());
   }
 
-  /// Reads every string value that is a prefix or an address.
+  /// Reads every string value that is a prefix, an address or a range.
   void read_json(std::string_view text) {
-    const auto read_value = [this](int depth, json::parse_event_t event, json& value) {
+    JsonPosition position;
+    const auto read_event = [&](int depth, json::parse_event_t event, json& value) {
       if (depth > kJsonDepthMax) throw Error("the JSON is nested over {} levels deep", kJsonDepthMax);
-      if (event == json::parse_event_t::value && value.is_string()) {
-        const auto& entry = value.get_ref<const std::string&>();
-        if (starts_with_address(entry, "/")) add_entry(entry);
+      if (event == json::parse_event_t::key) {
+        position.key = normalize_heading(value.get_ref<const std::string&>());
+        if (depth == 1) position.is_in_error = position.key == "error" || position.key == "errors";
+      } else if (event == json::parse_event_t::array_start) {
+        position.array_depth = std::min(position.array_depth, depth);
       }
+      if (event != json::parse_event_t::array_start && depth <= position.array_depth) position.array_depth = INT_MAX;
+      if (event == json::parse_event_t::value) read_json_value(value, position);
       // No value is kept, so the memory does not grow with the document.
       return event == json::parse_event_t::object_start || event == json::parse_event_t::array_start ||
              event == json::parse_event_t::key;
     };
     try {
-      std::ignore = json::parse(text, read_value);
+      std::ignore = json::parse(text, read_event);
     } catch (const json::exception& error) {
       throw Error("the JSON is invalid or incomplete: {}", quote_value(error.what()));
     }
   }
 
-  std::vector<Prefix> take_prefixes() { return std::move(prefixes_); }
+  /// Throws an Error if the text as a whole may be a message, or a table of another meaning.
+  std::vector<Prefix> take_prefixes() {
+    if (prefixes_.empty() && !has_comment_line_)
+      throw Error("the text has no address, as in an error message; an empty list needs a comment line");
+    const bool has_one_prefix = std::ranges::adjacent_find(prefixes_, std::not_equal_to()) == prefixes_.end();
+    if (has_one_prefix && possible_message_) {
+      throw Error("{} may be an error message that names an address; write a list of one address without other text",
+                  quote_value(*possible_message_));
+    }
+    if (possible_network_ && !has_unsized_address_) {
+      throw Error("{} may state a network by its size or its ends; write ADDRESS/LENGTH or FIRST-LAST",
+                  quote_value(*possible_network_));
+    }
+    return std::move(prefixes_);
+  }
 
  private:
+  struct JsonPosition {
+    std::string key;            ///< The last one, from normalize_heading.
+    int array_depth = INT_MAX;  ///< Of the outermost open array.
+    bool is_in_error = false;
+  };
+
+  static bool is_heading(std::string_view line, std::span<const std::string> columns) {
+    const auto is_value = [](const std::string& column) {
+      return (absl::ascii_isdigit(column[0]) && column.find('.') != std::string::npos) || column.starts_with('<') ||
+             std::ranges::count(column, ':') > 1;
+    };
+    return line.find_first_of(kCellDelimiters) != std::string_view::npos && !absl::ascii_isdigit(columns[0][0]) &&
+           std::ranges::none_of(columns, is_value);
+  }
+
   /// As DShield writes a network.
   static bool is_first_last_length(std::span<const std::string> columns) {
-    return columns.size() >= 3 && starts_with_address(columns[1], "") &&
-           columns[2].find_first_not_of("0123456789") == std::string_view::npos &&
+    return columns.size() >= 3 && starts_with_address(columns[0], "") && starts_with_address(columns[1], "") &&
+           is_number(columns[2]) &&
            parse_prefix(fmt::format("{}/{}", columns[0], columns[2])).get_last_address() == parse_address(columns[1]);
+  }
+
+  /// Collects the evidence for take_prefixes from a row whose entry has just been added.
+  void inspect_row(std::string_view line, std::span<const std::string> columns, size_t entry_index) {
+    const std::string& entry = columns[entry_index];
+    if (!is_single_address(entry)) return;
+    uint32_t size = 0;
+    const bool has_number = entry_index + 1 < columns.size() && absl::SimpleAtoi(columns[entry_index + 1], &size);
+    if (has_number && entry_index == 3 && (columns[2] == "ipv4" || columns[2] == "ipv6"))
+      throw Error("{} is a registry's delegation record; write ADDRESS/LENGTH or FIRST-LAST", quote_value(line));
+    has_unsized_address_ |= !has_number || !may_be_network_size(prefixes_.back().address, size);
+    if (!has_unsized_address_ && !possible_network_ && size != prefixes_.back().length) possible_network_ = line;
+    if (prefixes_.size() > 1) return;
+    const auto has_letter = [&](const std::string& column) {
+      return column != entry && std::ranges::any_of(column, [](char character) {
+               return !absl::ascii_isascii(character) || absl::ascii_isalpha(character);
+             });
+    };
+    const auto is_entry = [&](std::string_view cell) {
+      return split_words(cell, " \"") == std::vector<std::string_view>{entry};
+    };
+    const bool is_in_table =
+        (has_heading_ || has_comment_line_) && std::ranges::any_of(split_words(line, kCellDelimiters), is_entry);
+    if (!is_in_table && std::ranges::any_of(columns, has_letter)) possible_message_ = line;
+  }
+
+  void read_json_value(const json& value, const JsonPosition& position) {
+    constexpr auto kSizeKeys =
+        std::to_array<std::string_view>({"cidr", "mask", "masklen", "netmask", "prefix", "prefixlen", "prefixlength"});
+    const std::string_view key = position.key;
+    const std::string_view text = value.is_string() ? trim_spaces(value.get_ref<const std::string&>()) : "";
+    if (position.is_in_error && !text.empty()) throw Error("the JSON reports the error {}", quote_value(text));
+    if ((value.is_number() || is_number(text)) && std::ranges::count(kSizeKeys, key) != 0) size_key_ = key;
+    const bool is_entry = resembles_address(text);
+    if (is_entry) add_entry(text);
+    if (is_entry && is_single_address(text)) {
+      has_json_address_ = true;
+      if (key.ends_with("mask") || key.starts_with("start") || key.ends_with("start") || key.starts_with("first"))
+        size_key_ = key;
+      if (position.array_depth == INT_MAX && prefixes_.size() == 1) possible_message_ = text;
+    }
+    if (has_json_address_ && !size_key_.empty()) possible_network_ = size_key_;
   }
 
   void add_entry(std::string_view text) {
@@ -122,6 +249,13 @@ class PrefixCollector {
 
   std::vector<Prefix> prefixes_;
   bool may_have_heading_ = true;
+  bool has_heading_ = false;
+  bool has_comment_line_ = false;
+  std::optional<std::string> possible_message_;  ///< The first entry, if it is an address within other text.
+  std::optional<std::string> possible_network_;  ///< The text that suggests that the addresses start networks.
+  bool has_unsized_address_ = false;             ///< Some row refutes that.
+  bool has_json_address_ = false;
+  std::string size_key_;  ///< A JSON key that states a network's size or start.
 };
 
 }  // namespace
@@ -133,11 +267,11 @@ std::vector<Prefix> parse_prefix_list(std::string_view text, std::string_view so
                 source_name);
   }
   const bool is_json = text[start] == '{' || text[start] == '[';
-  const bool is_one_document = is_json && !json::accept(text.substr(0, text.find('\n', start)));
   PrefixCollector collector;
   size_t line_number = 1;
   try {
-    if (is_one_document) {
+    if (is_json) require_short_json_tokens(text);
+    if (is_json && !json::accept(text.substr(0, text.find('\n', start)))) {
       collector.read_json(text);
       return collector.take_prefixes();
     }
@@ -146,10 +280,11 @@ std::vector<Prefix> parse_prefix_list(std::string_view text, std::string_view so
       if (!line.empty()) is_json ? collector.read_json(line) : collector.read_line(line);
       ++line_number;
     }
+    line_number = 1;
+    return collector.take_prefixes();
   } catch (const Error& error) {
     throw Error("{}:{}: {}", source_name, line_number, error.what());
   }
-  return collector.take_prefixes();
 }
 
 }  // namespace seawall::rules

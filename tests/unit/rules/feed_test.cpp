@@ -1,4 +1,5 @@
 #include "rule_editor_fixture.h"
+#include "rules/changes/feed_changes.h"
 #include "rules/formats/formatter.h"
 #include "rules/formats/prefix_list.h"
 
@@ -50,6 +51,84 @@ TEST(PrefixListForms, RefusesAmbiguousOrIncompleteText) {
        })) {
     EXPECT_THAT([source = text] { read_list(source); }, ThrowsMessage<Error>(HasSubstr(message)));
   }
+}
+
+TEST(PrefixListForms, RefusesErrorMessages) {
+  for (const char* text : {
+           "<html><body><p>The address 192.0.2.11 must wait.</p></body></html>\n",
+           "Too many requests from 192.0.2.11, try again in 30 minutes.\n",
+           "192.0.2.11 is rate limited\n",
+           "Error,192.0.2.11\n",
+           "Error, too many requests\n",
+           "Error; too many requests\n",
+           "Error, too many requests\nYour address is 192.0.2.11\nThe address 192.0.2.11 must wait\n",
+           "# Too many requests\nYour address is 192.0.2.11\n",
+           R"({"error": "quota exceeded"})",
+           R"({"message": "quota exceeded", "details": []})",
+           R"({"success": false, "error": "quota exceeded", "ip": "192.0.2.11"})",
+           R"({"status": 429, "hints": ["wait"], "client": {"ip": "192.0.2.11"}})",
+           R"({"errors": [{"detail": "quota exceeded", "ip": "192.0.2.11"}]})",
+       }) {
+    EXPECT_THROW(read_list(text), Error) << text;
+  }
+}
+
+TEST(PrefixListForms, RefusesLayoutsThatItWouldReadAsOtherRanges) {
+  for (const char* text : {
+           "ripencc|DE|ipv4|192.0.2.0|256|20100101|allocated\nripencc|DE|ipv4|198.51.100.8|24|20100101|assigned\n",
+           "192.0.2.0,24\n198.51.100.1,32\n",
+           "192.0.2.0\t24\t64500\n2001:db8::\t32\t64501\n",
+           "192.0.2.0 256\n198.51.100.0 512\n",
+           "192.0.2.0;192.0.2.255;DE\n",
+           "192.0.2.0 255.255.255.0\n",
+           "Some network:192.0.2.0-192.0.2.255\n",
+           "192.000.002.000 - 192.000.002.255 , 000 , Some network\n",
+           "192.0.2.1:51234,203.0.113.9\n192.0.2.2:51234,203.0.113.10\n",
+           "192.0.2.1,[2001:db8::1]:80\n192.0.2.2,[2001:db8::1]:80\n",
+           "scanner,192.0.2.300\nbotnet,192.0.2.3\nbotnet,192.0.2.4\n",
+           "scanner,192.0.2\nbotnet,192.0.2.3\nbotnet,192.0.2.4\n",
+           R"([{"start_ip": "192.0.2.0", "end_ip": "192.0.2.255"}])",
+           R"([{"network": "192.0.2.0", "prefix_length": 24}])",
+           R"(["192.0.2.1", "192.0.2.2:80"])",
+           R"(["192.0.2.1", "192.0.2.300"])",
+       }) {
+    EXPECT_THROW(read_list(text), Error) << text;
+  }
+}
+
+TEST(PrefixListForms, ReadsWhatPublishersWrite) {
+  for (const auto& [text, count] : std::to_array<std::pair<const char*, size_t>>({
+           {"192.0.2.1\n", 1},
+           {"192.0.2.7,12,2027-01-09\n", 1},
+           {"192.0.2.1 ; replaces 192.0.2.2\n", 1},
+           {"# Scanners\n192.0.2.1,seen on port 22,https://lists.example/192.0.2.1\n", 1},
+           {"first_seen,dst_ip,dst_port,malware\n\"2027-01-09 21:24:53\",\"192.0.2.1\",\"443\",\"Bot\"\n", 1},
+           {"192.0.2.4\t30\n192.0.2.9\t8\n", 2},
+           {"deny 192.0.2.1;\ndeny 192.0.2.2;\n", 2},
+           {"192.0.2.1#4#2#Malicious Host#US\n192.0.2.2#4#2#Malicious Host#US\n", 2},
+           {"192.0.2.0/24,US,US-CA,San Jose,\n", 1},
+           {R"({"cidr": "192.0.2.0/24", "sblid": "SBL1"})", 1},
+           {"{\"ip\": \"192.0.2.1\"}\n{\"ip\": \"192.0.2.2\"}", 2},
+           {R"({"meta": {"at": "2027-01-09T00:00:00+00:00"}, "data": [{"tags": [], "ipAddress": "192.0.2.1"}]})", 1},
+           {R"({"result": {"ipv4_cidrs": ["192.0.2.0/24"]}, "success": true, "errors": [], "messages": []})", 1},
+           {R"({"data": {"resources": {"asn": ["64500"], "ipv4": ["192.0.2.0/24", "198.51.100.0-198.51.100.191"]}}})",
+            3},
+       })) {
+    EXPECT_EQ(read_list(text).size(), count) << text;
+  }
+}
+
+TEST(PrefixListForms, RefusesALongLineOrValueBeforeItIsSplit) {
+  for (const char* start : {"", "[\""}) {
+    EXPECT_THAT([&] { read_list(start + std::string(2 << 20, ',')); },
+                ThrowsMessage<Error>(HasSubstr("exceeds 1048576 bytes")));
+  }
+}
+
+TEST(FeedFormat, KeepsTheOrderOfItsUrlsWithoutMakingItPartOfTheSource) {
+  const Spec spec = make_spec(1, "[lists.a]\nurl = ['https://z.example', 'https://a.example']");
+  EXPECT_THAT(spec.feeds.at("a").source.urls, ElementsAre("https://z.example", "https://a.example"));
+  EXPECT_TRUE(has_feed_source(spec, "a", {.urls = {"https://a.example", "https://z.example"}}));
 }
 
 TEST(FeedFormat, SurvivesTheCodecAndTheFormatter) {
@@ -121,6 +200,12 @@ TEST_F(FeedUpdateTest, NeedsConfirmationIfItIsDrastic) {
   EXPECT_EQ(update_feed(make_hosts(50)).status, kApplied);
   EXPECT_EQ(update_feed(make_hosts(1), /*is_confirmed=*/true).status, kApplied);
   EXPECT_EQ(update_feed(make_hosts(21)).status, kApplied);
+}
+
+TEST_F(FeedUpdateTest, NeedsConfirmationIfOneOtherAddressReplacesASmallList) {
+  ASSERT_EQ(update_feed(make_hosts(12), /*is_confirmed=*/true).status, kApplied);
+  EXPECT_THAT(update_feed({parse_prefix("203.0.113.11")}).error, HasSubstr("from 12 to 1 prefixes"));
+  EXPECT_EQ(update_feed(make_hosts(1)).status, kApplied);
 }
 
 TEST_F(FeedUpdateTest, IsRefusedAfterAPushOfAnotherSource) {
