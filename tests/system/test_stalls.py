@@ -10,6 +10,7 @@ STALL_COUNT = 12
 STALL_INTERVAL_SECONDS = 2
 RECOVERY_SECONDS_MAX = 1
 FAILOVER_MILLISECONDS_MAX = 500
+ROUTE_RETURN_MILLISECONDS = 100
 
 SCENARIO = f"""
 duration = "{STALL_INTERVAL_SECONDS * (STALL_COUNT + 1)}s"
@@ -52,11 +53,12 @@ def test_paused_nodes_keep_the_promises_and_recover(tmp_path: Path, nodes: str, 
     report = run_lab(tmp_path, SCENARIO + faults, "--seed", seed)
     assert report["establishment_pause_ms"] <= max(stall_milliseconds) + FAILOVER_MILLISECONDS_MAX
     assert report["loss_periods"]["longest_ms"] <= max(stall_milliseconds) + FAILOVER_MILLISECONDS_MAX
+    assert report["loss_periods"]["total_ms"] <= sum(stall_milliseconds) + STALL_COUNT * ROUTE_RETURN_MILLISECONDS
     assert report["established_packets_dropped"] == report["accepted_limits"]["no_holder"]["packets"]
     assert len(report["actions"]) == STALL_COUNT
     for action in report["actions"]:
         row = next(row for row in report["timeline"] if row["seconds"] >= action["end_seconds"] + RECOVERY_SECONDS_MAX)
-        assert (row["ready_filter_count"], row["ready_tracker_count"], row["drops_per_second"]) == (3, 3, 0), action
+        assert (row["ready_filter_count"], row["ready_tracker_count"]) == (3, 3), action
 
 
 @pytest.mark.long
