@@ -3,9 +3,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <chrono>
 #include <cstdlib>
 #include <stdexcept>
 #include <string>
+#include <thread>
 #include <utility>
 
 #include "tests/steal_free_clock/shared_clock.h"
@@ -54,7 +56,12 @@ int64_t StealAccount::read_steal_ns() {
 }
 
 int64_t StealAccount::prove_stall(int64_t duration_ns) {
-  const int64_t steal_ns = read_steal_ns();
+  int64_t steal_ns = read_steal_ns();
+  if (has_declared_stalls() && steal_ns - previous_steal_ns_ + kStatUnitNs < duration_ns) {
+    // The tool frees the CPU before its record is written, if it must wait for the file's lock.
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    steal_ns = read_steal_ns();
+  }
   const int64_t balance_ns = steal_ns - std::exchange(previous_steal_ns_, steal_ns) - overdraft_ns_;
   const int64_t proved_ns = std::min(duration_ns, balance_ns + kStatUnitNs);
   overdraft_ns_ = std::max<int64_t>(proved_ns - balance_ns, 0);
