@@ -28,7 +28,22 @@ On the simulated clock of `FlowControlTest`, each row changing the one above:
 | A drain goes down to 3/4 of the bandwidth-delay product | No withdrawal, at 82% of the link. From idle, three sites without a voter were still 1 s behind after 2 s. |
 | A congested window also grows by half after a round trip without delay, and one report lowers the rate by at most 20% | Those sites catch up in 1.5 s. Chosen. |
 
+## Submissions
+
+A tracker resent each refused submission after 10 ms. After a fault of 5 s that was 1 MB in the connection that also carries its polls, so the voters were not current
+and the gate stayed closed.
+
+| Option | Result |
+|---|---|
+| After a refusal, send one submission until one is accepted | It confirmed the cause. Rejected on paper: the first acceptance releases the whole megabyte again. |
+| A connection of their own for polls | Rejected on paper: both share the link's queue |
+| A `DelayWindow` on the connection, which replies acknowledge; resend once the primary reports an open gate | The rate returns. But a gate that flaps returns the whole queue each time: 2.5 times the useful bytes. |
+| Also, the primary keeps inserts while its gate is closed, and a tracker asks about a nonce without sending the entries | Each insert is sent once. Chosen. |
+
+The peak rate lasts 5 to 10 s, because ticks pause for 3 s after a member's failure, and the window would otherwise start again from 64 KiB.
+
 ## What remains
 
 - From idle, the window starts at 64 KiB per round trip. A step to 300,000 joins/s is late by up to 220 ms at three sites, and by 630 ms if it comes with a voter's death.
 - At 60 ms between sites the lease leaves 40 ms for a queue. Filters whose links are saturated there still leave `ready` briefly.
+- Inserts are served in order. After a fault at 80% load the rate returns at once, but sessions stay late until the other 20% have cleared up to 3 s of backlog.

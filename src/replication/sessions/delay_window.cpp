@@ -21,8 +21,10 @@ constexpr double kGrowthFactor = 1.5;
 /// Each report of a queue lowers the rate by at most this factor, because a short stall looks the same at first.
 constexpr double kDecreaseFactor = 0.8;
 constexpr Duration kCongestionDuration = std::chrono::seconds(2);
-/// Refreshes come in one burst per tick, so the peak rate spans several ticks.
-constexpr Duration kPeakPeriod = std::chrono::seconds(1);
+/// The peak rate outlasts the pause of the ticks after a member's failure, at whose end many refreshes are due.
+/// Repeated queues replace it sooner.
+constexpr Duration kPeakPeriod = std::chrono::seconds(5);
+constexpr Duration kQueueingPeakPeriod = std::chrono::seconds(1);
 /// No node stays current on a longer path, so a longer delay is a stall.
 constexpr Duration kBaseDelayMax = 2 * kCurrentLease;
 /// The window's minimum, as a fraction of a chunk.
@@ -42,7 +44,7 @@ DelayWindow::DelayWindow(const Clock& clock, size_t chunk_bytes)
       uncongested_size_min_(static_cast<int64_t>(std::max(chunk_bytes / kUncongestedChunkDivisor, kWindowBytesMin))) {}
 
 void DelayWindow::record_sent(uint64_t position, size_t size) {
-  if (phase_ == Phase::kDraining && !drained_position_ && get_free_bytes() > 0) drained_position_ = position;
+  if (phase_ != Phase::kOpen && !drained_position_ && get_free_bytes() > 0) drained_position_ = position;
   sent_offset_ += static_cast<int64_t>(size);
   if (!in_flight_.empty() && in_flight_.back().position == position) in_flight_.pop_back();
   if (in_flight_.size() == kSegmentCountMax) in_flight_.pop_front();
@@ -74,8 +76,8 @@ void DelayWindow::select_probe() {
 /// The age of a delivered segment is an upper bound of its delay, because it includes the wait for the report.
 void DelayWindow::update_base_delay(const Segment& delivered, Instant time) {
   const Duration delay = std::clamp(time - delivered.send_time, Duration{}, kBaseDelayMax);
-  const bool is_probe = probe_ && probe_->position <= delivered.position;
-  const bool is_drained = phase_ == Phase::kDraining && drained_position_ && delivered.position >= *drained_position_;
+  const bool is_drained = phase_ != Phase::kOpen && drained_position_ && delivered.position >= *drained_position_;
+  const bool is_probe = (probe_ && probe_->position <= delivered.position) || (is_drained && phase_ == Phase::kProbing);
   if (!base_delay_ || ((is_probe || is_drained) && delay > *base_delay_ + kDelayTolerance)) {
     base_delay_ = delay;
     // The rate fell only because the window was too small for this path.
@@ -102,7 +104,8 @@ void DelayWindow::update_rates() {
   const Instant start = std::max(reports_.front().time, last.time - sample_duration - kPollInterval);
   rate_ =
       static_cast<double>(last.delivered_offset - reports_.front().delivered_offset) / to_seconds(last.time - start);
-  if (clock_.has_elapsed(peak_period_start_, kPeakPeriod)) {
+  if (clock_.has_elapsed(peak_period_start_, kPeakPeriod) ||
+      queueing_time_ > peak_period_start_ + kQueueingPeakPeriod) {
     peak_period_start_ = clock_.get_now();
     peak_rates_ = {0, peak_rates_[0]};
   }

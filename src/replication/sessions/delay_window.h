@@ -67,7 +67,7 @@ class DelayWindow {
   std::optional<Duration> confirmed_delay_;  ///< The last base delay that a probe did not raise.
   std::optional<Segment> probe_;
   Phase phase_ = Phase::kOpen;
-  std::optional<uint64_t> drained_position_;  ///< The first that was sent within the window of Phase::kDraining.
+  std::optional<uint64_t> drained_position_;  ///< The first that was sent within the reduced window.
   Instant delay_rise_time_ = kNever;
   Instant queueing_time_ = kNever;
   /// In bytes per second: the maxima of this period and the previous one, and the maximum since the last queue.

@@ -13,7 +13,7 @@ class InsertGate {
   void update_gate();
 
   [[nodiscard]] bool is_open() const { return is_open_; }
-  /// Returns true while the first reports of a new view are on their way. Inserts should wait instead of being refused.
+  /// Returns true while the first reports of a new view are on their way.
   [[nodiscard]] bool is_starting() const {
     return !is_open_ && clock_.is_recent(start_time_, 2 * (kPollInterval + peers_.compute_quorum_delay()));
   }

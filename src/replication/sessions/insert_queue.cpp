@@ -1,5 +1,6 @@
 #include "replication/sessions/insert_queue.h"
 
+#include "replication/sessions/entry_prefix.h"
 #include "session/entry_codec.h"
 
 namespace seawall::replication {
@@ -62,6 +63,23 @@ size_t InsertQueue::add(std::span<const SessionEntry> entries, InsertKind kind) 
   return taken_count;
 }
 
+Submission InsertQueue::Lane::take_submission(size_t size) {
+  Submission& first = submissions.front();
+  Submission taken{first.kind, first.origin_time};
+  if (first.entries.size() <= size) {
+    taken = std::exchange(first, {});
+  } else {
+    const EntryPrefix prefix = find_entry_prefix(first.entries, size);
+    taken.entry_count = prefix.entry_count;
+    taken.entries.assign(prefix.entries.begin(), prefix.entries.end());
+    first.entries.erase(first.entries.begin(), first.entries.begin() + std::ssize(taken.entries));
+    first.entry_count -= taken.entry_count;
+  }
+  if (first.entry_count == 0) submissions.pop_front();
+  entry_count -= taken.entry_count;
+  return taken;
+}
+
 Tick InsertQueue::get_confirmation_tick() const {
   const ReplicatedState& state = store_.get_state();
   const bool has_old_rules = local_.summary.running_rule_version < state.active_rules.version;
@@ -73,20 +91,17 @@ void InsertQueue::submit_inserts() {
   if (local_.summary.is_current) confirmation_tick_ = get_confirmation_tick();
   detect_clock_stop();
   detect_expiry();
-  if (get_entry_count() == 0) return;
   while (const std::optional<Submission> completed = submitter_.take_completed()) {
     if (completed->kind == SubmitKind::kAdopted) continue;
     counters_.delays.submission.record_delay(clock_.get_now() - completed->origin_time);
   }
   drop_outdated();
   const Duration send_interval = std::max(kBatchIntervalMin, peers_.get_batch_interval() / 2);
-  if (view_.find_primary() && clock_.poll_timer(send_time_, send_interval)) {
+  if (get_entry_count() != 0 && view_.find_primary() && clock_.poll_timer(send_time_, send_interval)) {
     for (Lane& lane : lanes_) {
       while (!lane.submissions.empty() && submitter_.get_free_count() > 0 &&
              (&lane != &lanes_.back() || submitter_.can_add_adoption())) {
-        lane.entry_count -= lane.submissions.front().entry_count;
-        submitter_.add(std::move(lane.submissions.front()));
-        lane.submissions.pop_front();
+        submitter_.add(lane.take_submission(submitter_.get_free_bytes()));
         send_time_ = clock_.get_now();
       }
       if (!lane.submissions.empty() && clock_.has_elapsed(lane.submissions.front().origin_time, kPeerTimeout / 2)) {

@@ -31,6 +31,9 @@ class InsertQueue {
   struct Lane {
     std::deque<Submission> submissions;
     size_t entry_count = 0;
+
+    /// Removes the first submission, or as many of its entries as reach `size` bytes.
+    Submission take_submission(size_t size);
   };
 
   /// Returns the tick to note for a confirmed flow. After a pause, the workers discard waiting input by the timeouts of

@@ -1,7 +1,7 @@
 #include "replication/sessions/sequencer.h"
 
+#include "replication/sessions/entry_prefix.h"
 #include "session/entry_codec.h"
-#include "session/packed_codec.h"
 
 namespace seawall::replication {
 namespace {
@@ -82,14 +82,31 @@ void Sequencer::handle_submit(NodeId source, const Submit& submit) {
                                                        : inserts_;
   if (std::ranges::find(queue.submits, submit.nonce, &QueuedSubmit::nonce) != queue.submits.end()) return;
   const size_t entry_count = count_entries(submit.entries);
-  if (queue.entry_count > kQueuedEntryCountMax) {
+  // Inserts without entries ask about a submission that was lost.
+  if (queue.entry_count > kQueuedEntryCountMax || (&queue != &refreshes_ && entry_count == 0)) {
     if (&queue != &refreshes_) counters_.refused_queue_full += entry_count;
     return outbox_.send(source, SubmitResult{.nonce = submit.nonce});
   }
   queue.entry_count += entry_count;
   queue.submits.push_back({source, submit.nonce, submit.kind, entry_count,
-                           Bytes(submit.entries.begin(), submit.entries.end()), reporters_.at(source),
-                           clock_.get_now()});
+                           Bytes(submit.entries.begin(), submit.entries.end()), reporters_.at(source), clock_.get_now(),
+                           store_.get_state().clock.tick, clock_.get_now() + kProgressTimeout});
+}
+
+/// A tracker gives up an insert at the same deadline. It also knows whether a waiting insert could revive a session, so
+/// an insert returns to it after half of the shortest idle timeout, which a session's extension outlasts.
+size_t Sequencer::refuse_outdated(Queue& queue) {
+  if (queue.submits.empty()) return 0;
+  const ExpiryClock& expiry = store_.get_state().clock;
+  const int32_t timeout_ticks = expiry.tick - std::ranges::max(expiry.horizons);
+  const size_t initial_count = queue.entry_count;
+  std::erase_if(queue.submits, [&](const QueuedSubmit& submit) {
+    if (clock_.get_now() < submit.deadline && expiry.tick - submit.arrival_tick <= timeout_ticks / 2) return false;
+    queue.entry_count -= submit.entry_count;
+    outbox_.send(submit.source, SubmitResult{.nonce = submit.nonce});
+    return true;
+  });
+  return initial_count - queue.entry_count;
 }
 
 void Sequencer::commit(const Version& version) {
@@ -131,14 +148,11 @@ void Sequencer::sequence_submissions(const SessionLimits* limits) {
   if (store_.get_log().get_tail_bytes() > kUncommittedChunkCountMax * options_.chunk_bytes) return;
 
   const size_t entry_count_max = get_run_entry_count();
-  if (!gate_.is_open() || limits == nullptr) {
-    refuse_submissions(inserts_);
-    refuse_submissions(adoptions_);
-  } else if (refusal_period_) {
-    counters_.delays.insert_gate.record_delay(refusal_period_->second - refusal_period_->first);
-    refusal_period_.reset();
-  }
-  const auto can_insert = [this] { return fits_window(inserts_) || fits_window(adoptions_); };
+  const bool is_open = gate_.is_open() && limits != nullptr;
+  record_gate_delay(is_open);
+  (is_open ? counters_.refused_queue_full : counters_.refused_paused) +=
+      refuse_outdated(inserts_) + refuse_outdated(adoptions_);
+  const auto can_insert = [&] { return is_open && (fits_window(inserts_) || fits_window(adoptions_)); };
   const auto can_refresh = [this] { return fits_window(refreshes_) && refresh_pace_.get_level() > 0; };
   for (size_t entry_count = 0; entry_count < entry_count_max && can_insert();) {
     entry_count += sequence_first(fits_window(inserts_) ? inserts_ : adoptions_, limits);
@@ -149,12 +163,13 @@ void Sequencer::sequence_submissions(const SessionLimits* limits) {
   if (!is_idle()) clock_.wake_at(clock_.get_now() + (can_insert() || can_refresh() ? Duration{} : kBatchIntervalMin));
 }
 
-void Sequencer::refuse_submissions(Queue& queue) {
-  if (queue.submits.empty()) return;
-  refusal_period_ = {refusal_period_ ? refusal_period_->first : clock_.get_now(), clock_.get_now()};
-  counters_.refused_paused += queue.entry_count;
-  for (const QueuedSubmit& submit : queue.submits) outbox_.send(submit.source, SubmitResult{.nonce = submit.nonce});
-  queue = {};
+void Sequencer::record_gate_delay(bool is_open) {
+  if (!is_open && (!inserts_.submits.empty() || !adoptions_.submits.empty())) {
+    closed_period_ = {closed_period_ ? closed_period_->first : clock_.get_now(), clock_.get_now()};
+  } else if (is_open && closed_period_) {
+    counters_.delays.insert_gate.record_delay(closed_period_->second - closed_period_->first);
+    closed_period_.reset();
+  }
 }
 
 bool Sequencer::fits_window(const Queue& queue) const {
@@ -163,13 +178,10 @@ bool Sequencer::fits_window(const Queue& queue) const {
 
 size_t Sequencer::sequence_first(Queue& queue, const SessionLimits* limits) {
   QueuedSubmit& submit = queue.submits.front();
-  ByteView entries = ByteView(submit.entries).subspan(submit.sequenced_bytes);
-  size_t entry_count = submit.entry_count;
-  if (const size_t free_bytes = window_.get_free_bytes(submit.kind); entries.size() > free_bytes) {
-    const uint8_t* end = entries.data();
-    for (entry_count = 0; end < entries.data() + free_bytes; ++entry_count) read_packed_entry(end);
-    entries = {entries.data(), end};
-  }
+  const ByteView remaining = ByteView(submit.entries).subspan(submit.sequenced_bytes);
+  const size_t free_bytes = window_.get_free_bytes(submit.kind);
+  const auto [entries, entry_count] = remaining.size() > free_bytes ? find_entry_prefix(remaining, free_bytes)
+                                                                    : EntryPrefix{remaining, submit.entry_count};
   const size_t previous_size = pending_entries_.size();
   sequence_entries(submit, entries, limits);
   window_.record_entries(store_.get_stored().index + 1, submit.kind, pending_entries_.size() - previous_size);

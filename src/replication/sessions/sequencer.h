@@ -22,7 +22,7 @@ class Sequencer {
   void handle_submit(NodeId source, const Submit& submit);
   /// Any node that has applied `version` of this view proves it committed.
   void commit(const Version& version);
-  /// Takes queued submissions as far as the pace allows. Without `limits`, inserts wait.
+  /// Takes queued submissions as far as the pace allows. Without `limits`, or while the gate is closed, inserts wait.
   void sequence_submissions(const SessionLimits* limits);
   /// Appends a batch with `records` and the pending changes, if it is due.
   void append_batch(std::vector<Record> records);
@@ -47,6 +47,8 @@ class Sequencer {
     Bytes entries;
     ReporterState reporter = ReporterState::kUnknown;
     Instant arrival_time;
+    Tick arrival_tick;
+    Instant deadline;            ///< Refreshes ignore it.
     size_t sequenced_bytes = 0;  ///< `entry_count` counts the entries after these.
   };
   struct StreamSample {
@@ -62,7 +64,9 @@ class Sequencer {
   [[nodiscard]] bool is_outdated_reporter(NodeId source) const;
   void update_reporters(const Record& record);
   void finish_stream_sample();
-  void refuse_submissions(Queue& queue);
+  /// Returns the number of refused entries.
+  size_t refuse_outdated(Queue& queue);
+  void record_gate_delay(bool is_open);
   [[nodiscard]] bool fits_window(const Queue& queue) const;
   /// Takes what fits the window from the first submission, and returns the number of those entries.
   size_t sequence_first(Queue& queue, const SessionLimits* limits);
@@ -91,8 +95,8 @@ class Sequencer {
   /// When each uncommitted batch of this view was appended.
   std::deque<Instant> append_times_;
   std::optional<StreamSample> stream_sample_;  ///< A batch that some ready filter has yet to report.
-  /// The first and the last refusal since inserts were last accepted.
-  std::optional<std::pair<Instant, Instant>> refusal_period_;
+  /// The first and the last time at which inserts waited for the gate, since it was last open.
+  std::optional<std::pair<Instant, Instant>> closed_period_;
   std::vector<SessionEntry> submitted_;
   std::vector<SessionEntry> accepted_;
   Bytes pending_entries_;

@@ -10,6 +10,10 @@ namespace {
 /// The primary's queue is twice as long, so it refuses no submission while nodes agree on the roster.
 constexpr size_t kInFlightEntryCountMax = size_t{1} << 18;
 constexpr size_t kSubmissionsPerChunk = 4;
+/// An older primary would answer a query for lost inserts as if it had sequenced them.
+constexpr uint8_t kInsertQueryWireVersion = 4;
+
+uint64_t to_position(Instant time) { return static_cast<uint64_t>(time.time_since_epoch().count()); }
 
 /// Longer than the round trip to the primary, so that the number of submissions in flight can grow.
 Duration get_adoption_sample_duration(const PeerTable& peers, const ViewState& view) {
@@ -44,7 +48,8 @@ Duration Submitter::get_result_timeout() const {
 
 void Submitter::handle_result(const SubmitResult& result) {
   const auto pending = std::ranges::find(pending_, result.nonce, &Pending::nonce);
-  if (pending == pending_.end()) return;
+  // The answer to a query that crossed the result says nothing new.
+  if (pending == pending_.end() || (!pending->awaits_result && !result.version.is_set())) return;
   result_delay_ = clock_.get_now() - pending->send_time;
   // The primary answers in order, so those that were sent later are queued there and not lost.
   for (Pending& later : std::ranges::subrange(pending + 1, pending_.end())) {
@@ -72,26 +77,62 @@ void Submitter::remove_covered_refreshes(Pending& pending) {
   submission.entry_count = submission.slot_indexes.size();
 }
 
+/// A query is a submission without entries. The primary ignores it if the nonce is queued. Otherwise it refuses
+/// inserts, and answers refreshes, whose entries the caller then finds uncovered.
+bool Submitter::can_query_result(const Pending& pending, const Summary& primary) const {
+  if (!pending.awaits_result) return false;
+  if (pending.submission.kind == SubmitKind::kRefresh) return clock_.is_recent(pending.send_time, result_timeout_);
+  return primary.wire_version >= kInsertQueryWireVersion;
+}
+
+void Submitter::update_path(NodeId primary) {
+  const Peer& peer = peers_.get_peer(primary);
+  const bool is_local = primary == peers_.get_local_id();
+  const View view = is_local ? view_.get_fence() : peer.summary.fence;
+  if (std::exchange(primary_view_, view) != view) {
+    path_.reset();
+    for (Pending& pending : pending_) {
+      pending.due_time = clock_.get_now();
+      pending.awaits_result = false;
+    }
+  }
+  if (is_local) return path_.reset();
+  if (!path_) path_.emplace(clock_, options_.chunk_bytes);
+  if (peer.answered_poll_time == kNever) return;
+  path_->record_acknowledgement(to_position(peer.answered_poll_time), peer.answered_poll_time + peer.round_trip);
+}
+
+void Submitter::send_entries(NodeId primary, Pending& pending) {
+  remove_covered_refreshes(pending);
+  const Submission& submission = pending.submission;
+  outbox_.send(primary, Submit{pending.nonce, submission.kind, submission.entries});
+  pending.awaits_result = true;
+  pending.send_time = clock_.get_now();
+  if (!path_) return;
+  path_->record_sent(to_position(clock_.get_now()), submission.entries.size());
+  if (path_->get_free_bytes() <= 0 && !path_->is_congested()) outbox_.request_poll();
+}
+
 void Submitter::send_submissions() {
-  if (pending_.empty()) return;
   const std::optional<NodeId> primary = view_.find_primary();
   if (!primary) return;
-  const View view = *primary == peers_.get_local_id() ? view_.get_fence() : peers_.get_peer(*primary).summary.fence;
-  const bool is_new_view = std::exchange(primary_view_, view) != view;
+  update_path(*primary);
+  const Summary& summary = peers_.get_peer(*primary).summary;
+  is_blocked_ = false;
   for (Pending& pending : pending_) {
-    if (!is_new_view && !clock_.poll_timer(pending.due_time, {})) continue;
-    pending.due_time = clock_.get_now() + get_result_timeout();
-    if (!is_new_view && pending.awaits_result && clock_.is_recent(pending.send_time, result_timeout_)) {
-      // The primary ignores the nonce of a queued submission. It answers that of a lost one, whose entries the caller
-      // then finds uncovered.
+    if (!clock_.poll_timer(pending.due_time, {})) continue;
+    if (can_query_result(pending, summary)) {
       outbox_.send(*primary, Submit{pending.nonce, pending.submission.kind});
+    } else if (path_ && path_->get_free_bytes() <= 0) {
+      is_blocked_ = true;
       continue;
+    } else {
+      send_entries(*primary, pending);
     }
-    remove_covered_refreshes(pending);
-    outbox_.send(*primary, Submit{pending.nonce, pending.submission.kind, pending.submission.entries});
-    pending.awaits_result = true;
-    pending.send_time = clock_.get_now();
+    pending.due_time = clock_.get_now() + get_result_timeout();
   }
+  // A congested path is paced, so its window opens between replies too.
+  if (path_ && path_->is_congested() && get_free_bytes() == 0) clock_.wake_at(clock_.get_now() + kEvaluationInterval);
 }
 
 std::optional<Submission> Submitter::take_completed() {
@@ -130,8 +171,20 @@ size_t Submitter::get_free_count() const {
   const size_t role_node_count =
       peers_.is_filter(peers_.get_local_id()) ? filter_count : peers_.get_roster().nodes.size() - filter_count;
   const size_t window = kInFlightEntryCountMax / 2 / role_node_count;
-  if (entry_count_ >= window || pending_.size() >= kSubmissionCountMax) return 0;
-  return std::clamp<size_t>(options_.chunk_bytes / kIpv4EntrySize / kSubmissionsPerChunk, 1, window - entry_count_);
+  const size_t free_bytes = get_free_bytes();
+  if (entry_count_ >= window || pending_.size() >= kSubmissionCountMax || free_bytes == 0) return 0;
+  const size_t size = std::min(options_.chunk_bytes / kSubmissionsPerChunk, free_bytes);
+  return std::clamp<size_t>(size / kIpv4EntrySize, 1, window - entry_count_);
+}
+
+size_t Submitter::get_free_bytes() const {
+  if (is_blocked_) return 0;
+  if (!path_) return SIZE_MAX;
+  int64_t free_bytes = path_->get_free_bytes();
+  for (const Pending& pending : pending_) {
+    if (pending.send_time == kNever) free_bytes -= std::ssize(pending.submission.entries);
+  }
+  return static_cast<size_t>(std::max<int64_t>(free_bytes, 0));
 }
 
 bool Submitter::can_add_adoption() const {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "replication/core/core.h"
+#include "replication/sessions/delay_window.h"
 
 namespace seawall::replication {
 
@@ -21,6 +22,9 @@ struct Submission {
 
 /// Sends submissions to the primary, and again until this node has applied the version that answers them.
 /// The trackers share half of one limit on the entries in flight, and the filters the other half.
+///
+/// Invariant: polls never wait long behind submissions. A reply proves that what preceded its poll has left the
+/// connection, so one DelayWindow limits first and repeated transmissions together.
 class Submitter {
  public:
   Submitter(Core& core, Duration result_timeout);
@@ -38,8 +42,9 @@ class Submitter {
 
   /// Returns the number of entries for the next submission, which is 0 while the window is full.
   [[nodiscard]] size_t get_free_count() const;
-  /// Adoptions share the connection to the primary with polls and joins, so only as many are under way as the primary
-  /// has lately answered.
+  /// Returns how many bytes of entries the connection to the primary takes now.
+  [[nodiscard]] size_t get_free_bytes() const;
+  /// Adoptions share the window with joins, so only as many are under way as the primary has lately answered.
   [[nodiscard]] bool can_add_adoption() const;
   [[nodiscard]] size_t get_entry_count() const { return entry_count_; }
   [[nodiscard]] Instant get_oldest_origin() const;
@@ -52,10 +57,13 @@ class Submitter {
     Instant encode_time;
     Version result;
     bool awaits_result = false;
-    Instant send_time{};
+    Instant send_time = kNever;
   };
 
   [[nodiscard]] Duration get_result_timeout() const;
+  [[nodiscard]] bool can_query_result(const Pending& pending, const Summary& primary) const;
+  void update_path(NodeId primary);
+  void send_entries(NodeId primary, Pending& pending);
   void remove_covered_refreshes(Pending& pending);
 
   const ReplicaOptions& options_;
@@ -72,6 +80,8 @@ class Submitter {
   std::deque<Instant> adoption_result_times_;
   size_t entry_count_ = 0;
   View primary_view_;
+  std::optional<DelayWindow> path_;  ///< To the primary, unless that is this node.
+  bool is_blocked_ = false;          ///< A submission that is due waits for the window.
 };
 
 }  // namespace seawall::replication

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "replication/model/timing.h"
 #include "session/entry_codec.h"
 #include "tests/unit/replication/test_cluster.h"
 
@@ -56,18 +57,28 @@ class FlowControlTest : public testing::Test {
   }
   std::vector<NodeId> list_filters() const { return list_nodes(true); }
 
+  /// A router uses the ready trackers, or else all.
+  std::vector<NodeId> list_used_trackers() {
+    std::vector<NodeId> trackers = list_nodes(false);
+    const auto is_unready = [this](NodeId id) {
+      return cluster.get_node(id).lease.get_health(cluster.now) != Health::kReady;
+    };
+    if (!std::ranges::all_of(trackers, is_unready)) std::erase_if(trackers, is_unready);
+    return trackers;
+  }
+
   void limit_filter_rate(size_t sessions_per_second) {
     for (const NodeId filter : list_filters()) {
       cluster.get_node(filter).received_bytes_per_second = sessions_per_second * kIpv4EntrySize;
     }
   }
 
-  /// The running trackers take turns to confirm the flows of one millisecond.
+  /// The trackers in the mirror take turns to confirm the flows of one millisecond.
   Measurement run_load(size_t joins_per_second, Duration duration) {
     Measurement measurement;
     const uint64_t initial_count = count_common_sessions();
-    const std::vector<NodeId> trackers = list_nodes(false);
     for (int64_t step = 0; step < duration / 1ms; ++step) {
+      const std::vector<NodeId> trackers = list_used_trackers();
       std::vector<SessionEntry> entries(joins_per_second / 1000);
       for (SessionEntry& entry : entries) {
         entry = {make_key(++submitted_count), {.proof = ProofLevel::kStrong}};
@@ -105,6 +116,14 @@ TEST_F(FlowControlTest, LongerRouteDoesNotLowerTheRate) {
   const Measurement later = run_load(100'000, 3s);
   EXPECT_LT(later.delay_ms_max, 250);
   EXPECT_TRUE(later.were_filters_ready);
+}
+
+TEST_F(FlowControlTest, RateReturnsAtOnceAfterAPauseOfTheLoad) {
+  cluster.link_delay = 19ms;
+  start_cluster(600'000);
+  run_load(300'000, 1s);
+  cluster.run_for(3s);
+  EXPECT_LT(run_load(300'000, 500ms).delay_ms_max, 110);
 }
 
 TEST_F(FlowControlTest, ThreeSitesKeepTheirRateWithoutEitherBackup) {
@@ -163,6 +182,90 @@ TEST_F(FlowControlTest, RefreshesFollowFiltersThatAreAllDegraded) {
   EXPECT_GT(filter_count, 10'000);
   EXPECT_LT(count_changes(primary) - initial_count, filter_count + 20'000);
 }
+
+TEST_F(FlowControlTest, WaitingInsertsAreNotResent) {
+  start_cluster(500'000);
+  const TestNode& backup = cluster.get_node((cluster.get_primary() + 1) % 3);
+  const auto count_received_bytes = [this] {
+    return cluster.get_node(cluster.get_primary()).get_status().counters.live_bytes_received;
+  };
+  for (const bool is_gate_open : {true, false}) {
+    SCOPED_TRACE(is_gate_open);
+    limit_filter_rate(5000);
+    for (const NodeId filter : list_filters()) cluster.get_node(filter).drops_batches = !is_gate_open;
+    const uint64_t initial_bytes = count_received_bytes();
+    const uint64_t initial_count = backup.get_status().counters.inserts_submitted;
+    run_load(60'000, 2s);
+    // Both backups submit, and polls and acknowledgements add less than one of them.
+    const uint64_t backup_bytes = (backup.get_status().counters.inserts_submitted - initial_count) * kIpv4EntrySize;
+    EXPECT_LT(count_received_bytes() - initial_bytes, 3 * backup_bytes);
+    cluster.run_for(kProgressTimeout);
+  }
+}
+
+enum class Fault : uint8_t {
+  kFiltersCutOff,
+  kPrimaryCutOff,
+  kBackupCutOff,
+  kPrimaryPaused,
+  kFiltersPaused,
+  kSlowLinks
+};
+
+/// Every link takes 5 ms and carries 50,000 sessions per second, and the load is 80% of what then reaches a filter.
+class FaultRecoveryTest : public FlowControlTest, public testing::WithParamInterface<Fault> {};
+
+TEST_P(FaultRecoveryTest, RateOfInsertsReturnsWithinTwoSeconds) {
+  constexpr size_t kJoinsPerSecond = 32'000;
+  cluster.link_delay = 4ms;
+  start_cluster(500'000);
+  for (const auto& [id, node] : cluster.nodes) node->received_bytes_per_second = 50'000 * kIpv4EntrySize;
+  ASSERT_LT(run_load(kJoinsPerSecond, 1s).delay_ms_max, 250);
+
+  const NodeId primary = cluster.get_primary();
+  const auto cut_off = [this](NodeId id) {
+    for (const auto& [peer, node] : cluster.nodes) cluster.cut_link(id, peer);
+  };
+  const Instant fault_end = cluster.now + 3s;
+  // The messages of a paused node arrive at the fault's end.
+  const auto pause = [this, fault_end](const NodeSet& paused) {
+    cluster.get_extra_delay = [this, fault_end, paused](NodeId source, NodeId target) {
+      return paused.test(source) || paused.test(target) ? std::max(fault_end - cluster.now, {}) : Duration{};
+    };
+  };
+  switch (GetParam()) {
+    case Fault::kFiltersCutOff:
+      std::ranges::for_each(list_filters(), cut_off);
+      break;
+    case Fault::kPrimaryCutOff:
+      cut_off(primary);
+      break;
+    case Fault::kBackupCutOff:
+      cut_off((primary + 1) % 3);
+      break;
+    case Fault::kPrimaryPaused:
+      pause(NodeSet().set(primary));
+      break;
+    case Fault::kFiltersPaused:
+      pause(cluster.options.roster.get_nodes(NodeKind::kFilter));
+      break;
+    case Fault::kSlowLinks:
+      cluster.link_delay = 40ms;
+      break;
+  }
+  run_load(kJoinsPerSecond, fault_end - cluster.now);
+  cluster.cut_links.clear();
+  cluster.link_delay = 4ms;
+
+  run_load(kJoinsPerSecond, 2s);
+  const Measurement recovered = run_load(kJoinsPerSecond, 2s);
+  EXPECT_GT(recovered.sessions_per_second, 0.95 * kJoinsPerSecond);
+  EXPECT_TRUE(recovered.were_filters_ready);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, FaultRecoveryTest,
+                         testing::Values(Fault::kFiltersCutOff, Fault::kPrimaryCutOff, Fault::kBackupCutOff,
+                                         Fault::kPrimaryPaused, Fault::kFiltersPaused, Fault::kSlowLinks));
 
 }  // namespace
 }  // namespace seawall::replication
