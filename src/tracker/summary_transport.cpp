@@ -73,6 +73,7 @@ void SummaryTransport::handle_acknowledgement(Link& link, uint64_t number, Insta
   std::deque<Block>& blocks = link.sent_blocks;
   for (; !blocks.empty() && blocks.front().number - initial_number_ <= offset; blocks.pop_front()) {
     if (blocks.front().number == number) {
+      link.has_backlog = now - blocks.front().send_time >= kBacklogDelay;
       delays_.record_delay(now - blocks.front().first_send_time);
     } else {
       link.lost_blocks.push_back(std::move(blocks.front()));
@@ -109,14 +110,15 @@ void SummaryTransport::send_acknowledgements(Link& link, Tick tick) {
 }
 
 void SummaryTransport::retransmit_blocks(Link& link, Tick tick, Instant now, Instant first_send_time_min) {
-  for (size_t count = 0; count < kRetransmissionCountMax; ++count) {
+  for (size_t count = 0; count < (link.has_backlog ? 1 : kRetransmissionCountMax); ++count) {
     drop_old_blocks(link.lost_blocks, first_send_time_min);
     if (link.lost_blocks.empty()) return;
     Block& block = link.sent_blocks.emplace_back(std::move(link.lost_blocks.front()));
     link.lost_blocks.pop_front();
     send_block(link, block.bytes, tick, now);
     block.number = cipher_.get_last_number();
-    link.retransmission_time = now + kRetransmissionInterval;
+    link.retransmission_time = now + (link.has_backlog ? kProbeInterval : kRetransmissionInterval);
+    block.send_time = now;
     ++counters_[Counter::kSummaryDatagramsRetransmitted];
   }
 }

@@ -16,8 +16,9 @@ namespace seawall::tracker {
 /// Delivers blocks of summaries between the trackers' workers at least once. See journal/summary-resending.md.
 ///
 /// A block is retransmitted if and only if its destination has acknowledged a later datagram but not the block's. While
-/// blocks are unacknowledged and nothing follows them, empty probes do. So a destination that is slow, dead or of wire
-/// version 2 gets no retransmission, and loss cannot feed an overload.
+/// blocks are unacknowledged and nothing follows them, empty probes do. So a destination that is dead or of wire
+/// version 2 gets no retransmission. One whose socket overflows acknowledges late, and gets almost none until it has
+/// caught up, so loss cannot feed an overload.
 class SummaryTransport {
  public:
   using Sender = std::function<void(std::span<const ByteView> datagrams, const Endpoint& destination)>;
@@ -27,6 +28,8 @@ class SummaryTransport {
   /// Each link retransmits at most this many blocks per kRetransmissionInterval: about 300,000 summaries per second.
   static constexpr size_t kRetransmissionCountMax = 4;
   static constexpr Duration kRetransmissionInterval = std::chrono::milliseconds(1);
+  /// After an acknowledgement that took this long, a link retransmits one block per kProbeInterval.
+  static constexpr Duration kBacklogDelay = std::chrono::milliseconds(40);
   /// The unacknowledged blocks of all links together: 8 MiB.
   static constexpr size_t kBlockCountMax = 6000;
 
@@ -63,6 +66,7 @@ class SummaryTransport {
     uint64_t number = 0;  ///< Of its last transmission.
     Instant first_send_time;
     Bytes bytes;
+    Instant send_time = first_send_time;  ///< Of its last transmission.
   };
 
   struct Link {
@@ -73,6 +77,7 @@ class SummaryTransport {
     Instant retransmission_time;             ///< The earliest for the next one.
     std::vector<uint64_t> received_numbers;  ///< Not yet acknowledged.
     Instant acknowledgement_time;            ///< When those are due.
+    bool has_backlog = false;                ///< The last acknowledgement took kBacklogDelay.
   };
 
   /// An empty `block` makes a probe.

@@ -118,6 +118,28 @@ TEST_F(SummaryTransportTest, RetransmitsNothingToASlowOwner) {
   EXPECT_GE(workers[0].transport->get_delays().max, 500ms);
 }
 
+TEST_F(SummaryTransportTest, RetransmitsLittleToAnOwnerWhoseSocketOverflows) {
+  constexpr size_t kSocketCapacity = 400;
+  constexpr ptrdiff_t kReadCountPerStep = 4;
+  Worker& owner = workers[1];
+  owner.is_paused = true;
+  std::vector<Bytes> socket;
+  for (int step = 0; step < 1000; ++step) {
+    run_for(1ms, kReadCountPerStep + 2);
+    std::ranges::move(owner.datagrams, std::back_inserter(socket));
+    socket.resize(std::min(socket.size(), kSocketCapacity));
+    owner.datagrams.assign(socket.begin(), socket.begin() + kReadCountPerStep);
+    socket.erase(socket.begin(), socket.begin() + kReadCountPerStep);
+    run_step(owner);
+  }
+  EXPECT_LT(get_retransmission_count(), send_times.size() / 50);
+
+  owner.datagrams = socket;
+  owner.is_paused = false;
+  run_for(1s);
+  EXPECT_EQ(first_arrivals.size(), send_times.size());
+}
+
 TEST_F(SummaryTransportTest, OnlyProbesAnOwnerThatNeverAcknowledgesAndGivesUpOldBlocks) {
   loss_fraction = 1;
   send_blocks(10);
