@@ -33,7 +33,7 @@ void Node::apply_roster(const replication::Roster& roster) {
 }
 
 void Node::load_rules(const RuleSet& rule_set) {
-  const auto limits = RuleContent::decode(rule_set).compile(world_.scenario.has_pressure);
+  const auto limits = RuleContent::decode(rule_set).compile(world_.scenario);
   post_call([id = rule_set.id, limits](
                 Replica& replica, Instant) { replica.on_rules_loaded(id, limits, limits ? "" : "invalid content"); },
             random_.draw_between(1ms, 30ms));

@@ -4,6 +4,7 @@
 
 #include "replication/model/rule_set.h"
 #include "tests/simulation/scenario.h"
+#include "tests/simulation/table_sample.h"
 
 namespace seawall::simulation {
 
@@ -28,13 +29,14 @@ struct RuleContent {
   }
 
   /// Returns null if the set does not compile.
-  [[nodiscard]] std::shared_ptr<const replication::SessionLimits> compile(bool has_pressure) const {
+  [[nodiscard]] std::shared_ptr<const replication::SessionLimits> compile(const Scenario& scenario) const {
     if (is_valid == 0) return nullptr;
     auto limits = std::make_shared<replication::SessionLimits>();
     for (size_t index = 0; index < timeouts.size(); ++index) {
       limits->timeouts.at(index) = std::chrono::duration_cast<std::chrono::milliseconds>(timeouts.at(index));
     }
-    if (has_pressure) {
+    if (scenario.submits_stale_classes) limits->raise_timeout_class = restore_timeout_class;
+    if (scenario.has_pressure) {
       limits->weak_count_max = 8;
       limits->find_quota = [](const SessionKey& key) {
         return replication::ServiceQuota{.service_id = key.server.low, .session_count_max = 8};

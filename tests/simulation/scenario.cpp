@@ -90,6 +90,7 @@ std::string format_scenario(const Scenario& scenario) {
       scenario.forwards_queries);
   if (scenario.tap_trackers.any()) text += fmt::format("  tap_trackers={}\n", format_nodes(scenario.tap_trackers));
   if (scenario.has_static_mirror) text += "  static_mirror=1\n";
+  if (scenario.submits_stale_classes) text += "  stale_classes=1\n";
   for (const Fault& fault : scenario.faults) text += "  " + format_fault(fault) + "\n";
   return text;
 }

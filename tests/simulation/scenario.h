@@ -149,6 +149,8 @@ struct Scenario {
   NodeMask tap_trackers;
   /// The routers have no BFD with the trackers, and spread the mirror over all of them.
   bool has_static_mirror = false;
+  /// Trackers submit every flow with the shortest class, as under an earlier rule set, and some with a higher proof.
+  bool submits_stale_classes = false;
   /// Trackers submit every flow that they lack. This can hide a lost session, so most runs leave it off.
   bool adopts_sessions = false;
 

@@ -137,6 +137,8 @@ Scenario extend_scenario(Scenario scenario, bool may_replace_faults) {
 
 Scenario apply_variant(Scenario scenario, Variant variant) {
   Random random = Random(scenario.seed ^ 0x7a97'7a97'7a97'7a97).split_stream();
+  scenario.submits_stale_classes =
+      variant == Variant::kStaleClasses && !scenario.changes_timeouts && scenario.timeouts[0] != scenario.timeouts[1];
   // A fixed mirror holds expiry for as long as its tracker is missing, and confirms no flow meanwhile.
   const bool do_all_nodes_return = std::ranges::none_of(scenario.faults, [](const Fault& fault) {
     return fault.duration == kForever || fault.kind == FaultKind::kAddNode || fault.kind == FaultKind::kRemoveNode;

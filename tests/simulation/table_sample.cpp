@@ -22,6 +22,11 @@ SessionEntry make_session_entry(size_t index) {
                     .timeout_class = static_cast<uint8_t>(index / 2 % kUsedClassCount)}};
 }
 
+void restore_timeout_class(SessionEntry& entry) {
+  if (entry.key.server_port == kBackgroundPort) return;
+  entry.value.timeout_class = make_session_entry(entry.key.remote_port - kFirstRemotePort).value.timeout_class;
+}
+
 SessionEntry make_background_entry(uint32_t number) {
   return {
       .key = {.remote = Address::from_ipv4(number), .server = Address::from_ipv4(1), .server_port = kBackgroundPort},

@@ -9,6 +9,8 @@ namespace seawall::simulation {
 
 /// Returns the key, class and proof level of session `index`. A fifth of the sessions are IPv6.
 SessionEntry make_session_entry(size_t index);
+/// Gives `entry` the class that make_session_entry has for its key.
+void restore_timeout_class(SessionEntry& entry);
 /// Returns a session that only fills the table. Samples leave it out.
 SessionEntry make_background_entry(uint32_t number);
 

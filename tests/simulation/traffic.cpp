@@ -91,7 +91,11 @@ void Traffic::mirror_packet(NodeId tracker, size_t index) {
   }
   if (!node.receive_packet(index) || (registry_.is_protected(index) && !world_.scenario.adopts_sessions)) return;
   node.post_call([this, index, tracker](replication::Replica& replica, Instant now) {
-    const SessionEntry entry = make_session_entry(index);
+    SessionEntry entry = make_session_entry(index);
+    if (const Scenario& scenario = world_.scenario; scenario.submits_stale_classes) {
+      entry.value.timeout_class = scenario.timeouts[0] < scenario.timeouts[1] ? 0 : 1;
+      if (random_.draw_percent(30)) entry.value.proof = ProofLevel::kStrong;
+    }
     registry_.record_submission(index, tracker);
     replica.submit_inserts({&entry, 1}, replication::InsertKind::kConfirmed, now);
   });

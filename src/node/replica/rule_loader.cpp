@@ -8,6 +8,7 @@
 
 #include "io/clock.h"
 #include "io/thread/thread_priority.h"
+#include "rules/changes/class_change.h"
 #include "rules/formats/codec.h"
 #include "rules/lookup/rule_set.h"
 
@@ -34,6 +35,7 @@ std::shared_ptr<const replication::SessionLimits> make_session_limits(
                                      service->limits->max_sessions,
                                      service->limits->max_weak_sessions};
   };
+  limits->raise_timeout_class = [compiled](SessionEntry& entry) { rules::raise_timeout_class(*compiled, entry); };
   limits->has_session_quotas = std::ranges::any_of(
       spec.limits, [max_sessions](const auto& named) { return named.second.max_sessions < max_sessions; });
   return limits;

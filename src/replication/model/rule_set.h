@@ -78,6 +78,13 @@ struct SessionLimits {
   QuotaFinder find_quota;
   /// False promises that every ServiceQuota::session_count_max is kUnlimited, which saves strong inserts the look-up.
   bool has_session_quotas = true;
+  /// Gives a session the timeout class of its service, if that is longer. Without it, a submitted class stands.
+  std::function<void(SessionEntry&)> raise_timeout_class;
+
+  [[nodiscard]] SessionEntry apply_timeout_class(SessionEntry entry) const {
+    if (raise_timeout_class) raise_timeout_class(entry);
+    return entry;
+  }
 };
 
 }  // namespace seawall::replication

@@ -89,10 +89,11 @@ void InsertAdmission::admit_inserts(std::span<const SessionEntry> submitted, Sub
   weak_rate_.refill(clock_.get_now(), weak_rate, weak_burst_);
   const size_t previous_count = accepted.size();
   for (size_t index = 0; index < submitted.size(); ++index) {
-    if (stored_[index].is_live && kind == SubmitKind::kAdopted) {
-      update_adopted(store_.get_state(), submitted[index], stored_[index].entry.value, accepted);
+    const SessionValue& stored = stored_[index].entry.value;
+    if (stored_[index].is_live && (kind == SubmitKind::kAdopted || submitted[index].value.proof > stored.proof)) {
+      update_adopted(store_.get_state(), limits.apply_timeout_class(submitted[index]), stored, accepted);
     } else if (stored_[index].is_live) {
-      update_existing(store_.get_state(), submitted[index], stored_[index].entry.value, accepted);
+      extend_existing(store_.get_state(), submitted[index], stored, accepted);
     } else {
       admit_new(submitted[index], headroom_positions_[index], kind, limits, batch_index, accepted);
     }
@@ -115,12 +116,12 @@ void InsertAdmission::admit_new(const SessionEntry& submitted, HeadroomPosition 
     return;
   }
   if (kind == SubmitKind::kConfirmed && submitted.value.proof != ProofLevel::kStrong) weak_rate_.take(1);
-  const Tick active_until = compute_active_until(store_.get_state(), key, submitted.value.timeout_class);
+  // The submitter may have confirmed the flow under an earlier rule set.
+  SessionEntry& entry = accepted.emplace_back(limits.apply_timeout_class(submitted));
+  entry.value.active_until = compute_active_until(store_.get_state(), key, entry.value.timeout_class);
   number = first_reservation_number_ + static_cast<uint32_t>(reservations_.size());
   if (reservations_.full()) reservations_.set_capacity(2 * reservations_.capacity() + 1);
-  reservations_.push_back({batch_index, submitted});
-  reservations_.back().entry.value.active_until = active_until;
-  accepted.emplace_back(submitted).value.active_until = active_until;
+  reservations_.push_back({batch_index, entry});
   count_for_site(submitted, 1);
   fair_growth_.count_session(submitted);
   if (headroom.set != nullptr) headroom.count_insert();

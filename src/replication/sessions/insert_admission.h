@@ -13,7 +13,8 @@
 
 namespace seawall::replication {
 
-/// The primary's decision on each confirmed flow: it drops duplicates, enforces the limits and stamps active_until.
+/// The primary's decision on each confirmed flow: it drops duplicates, enforces the limits, and chooses the timeout
+/// class and active_until.
 class InsertAdmission {
  public:
   explicit InsertAdmission(Core& core);

@@ -10,6 +10,8 @@
 
 // How the primary chooses the value that it appends for a key. The choice depends only on the key, the tick and the
 // timeouts, so an upgrade of the proof wins against a refresh that was stamped under the same state.
+//
+// Invariant: no value gives a live session a class with a shorter timeout.
 namespace seawall::replication {
 
 /// Spreads keys evenly. It need not resist an attacker.
@@ -37,16 +39,15 @@ inline Tick compute_active_until(const ReplicatedState& state, const SessionKey&
   return compute_active_until(state, mix_key(key), timeout_class);
 }
 
-/// Appends the refresh or upgrade of a session to `accepted`, unless its `stored` value covers `submitted`.
-inline void update_existing(const ReplicatedState& state, const SessionEntry& submitted, const SessionValue& stored,
+/// Appends the refresh or upgrade of a session to `accepted`, unless its `stored` value covers `submitted`. The session
+/// keeps its timeout class.
+inline void extend_existing(const ReplicatedState& state, const SessionEntry& submitted, const SessionValue& stored,
                             std::vector<SessionEntry>& accepted) {
-  const bool is_upgrade = submitted.value.proof > stored.proof;
-  if (!is_upgrade && stored.active_until >= state.clock.tick + kTrackerMarginTicks) return;
-  SessionValue& value = accepted.emplace_back(submitted).value;
-  if (!is_upgrade) value = stored;
-  value.active_until = std::max(stored.active_until, compute_active_until(state, submitted.key, stored.timeout_class));
-  if (value.timeout_class == stored.timeout_class) return;
-  value.active_until = std::max(value.active_until, compute_active_until(state, submitted.key, value.timeout_class));
+  if (submitted.value.proof <= stored.proof && stored.active_until >= state.clock.tick + kTrackerMarginTicks) return;
+  const Tick active_until =
+      std::max(stored.active_until, compute_active_until(state, submitted.key, stored.timeout_class));
+  accepted.push_back(
+      {submitted.key, {active_until, std::max(submitted.value.proof, stored.proof), stored.timeout_class}});
 }
 
 /// Appends the shortest refresh that covers the hits of every node until now, unless the `stored` value covers them.
@@ -56,16 +57,15 @@ inline void cover_without_extension(const ReplicatedState& state, const SessionK
   if (stored.active_until < active_until) accepted.push_back({key, {active_until, stored.proof, stored.timeout_class}});
 }
 
-/// Like update_existing, for an adopted session, which also moves to the class of `submitted`. Unless a higher proof
-/// comes with it, a shorter class applies only after the old timeout, which the packets so far were promised.
+/// Like extend_existing, but the session also moves to the class of `submitted`, unless that has a shorter timeout.
+/// While the old class has a pending decrease, its former timeout still applies to the packets so far.
 inline void update_adopted(const ReplicatedState& state, const SessionEntry& submitted, const SessionValue& stored,
                            std::vector<SessionEntry>& accepted) {
   const uint8_t new_class = submitted.value.timeout_class;
   const ClassTimeout& old_timeout = state.timeouts.at(stored.timeout_class);
   const int32_t new_ticks = state.timeouts.at(new_class).next_ticks;
-  if (new_class == stored.timeout_class ||
-      (submitted.value.proof > stored.proof && new_ticks < old_timeout.next_ticks)) {
-    return update_existing(state, submitted, stored, accepted);
+  if (new_class == stored.timeout_class || new_ticks < old_timeout.next_ticks) {
+    return extend_existing(state, submitted, stored, accepted);
   }
   // A refresh has the class that its reporter knew, so this value must also exceed any such stamp of the next ticks.
   // `new_ticks` does not count toward the old timeout, because a later rule set can lower it before that has passed.
@@ -75,6 +75,13 @@ inline void update_adopted(const ReplicatedState& state, const SessionEntry& sub
   const Tick active_until =
       std::max({stored.active_until + 1, tick_min, compute_active_until(state, submitted.key, new_class)});
   accepted.push_back({submitted.key, {active_until, std::max(submitted.value.proof, stored.proof), new_class}});
+}
+
+/// For a flow or a hit that a node reports. Only a higher proof can bring another class.
+inline void update_existing(const ReplicatedState& state, const SessionEntry& submitted, const SessionValue& stored,
+                            std::vector<SessionEntry>& accepted) {
+  if (submitted.value.proof > stored.proof) return update_adopted(state, submitted, stored, accepted);
+  extend_existing(state, submitted, stored, accepted);
 }
 
 }  // namespace seawall::replication

@@ -65,6 +65,11 @@ class TimeoutClassUpdaterTest : public testing::Test, public AdminApi, public Wo
   TimeoutClass get_session_class() {
     return static_cast<TimeoutClass>(get_table().find(key_).value().entry.value.timeout_class);
   }
+  void advance_time(Duration duration) {
+    std::this_thread::sleep_for(duration);
+    cluster_.run_for(duration);
+    updater_->update_sessions();
+  }
   /// The updater schedules its scans by the real clock.
   bool update_until(const std::function<bool()>& condition) {
     for (const Instant deadline = read_clock() + 30s; read_clock() < deadline; std::this_thread::sleep_for(50ms)) {
@@ -129,6 +134,16 @@ TEST_F(TimeoutClassUpdaterTest, KeepsALongerClassUntilItsTimeoutFallsBelowThatOf
   activate_rules(
       "timeouts.short = '1h'\nprotected = [{prefix = '192.0.2.0/24', services = ['tcp/22@short', 'tcp/1@tcp']}]");
   EXPECT_EQ(complete_scan(), TimeoutClass::kShort);
+}
+
+// The horizons do not pass `scan_tick`.
+TEST_F(TimeoutClassUpdaterTest, RescansWithinHalfOfTheShortestTimeout) {
+  activate_rules("timeouts.short = '1s'\nprotected = [{prefix = '192.0.2.0/24', services = 'tcp/22'}]");
+  complete_scan();
+  const std::optional<Tick> first_scan_tick = progress.scan_tick;
+  ASSERT_TRUE(first_scan_tick);
+  advance_time(500ms);
+  EXPECT_NE(progress.scan_tick, first_scan_tick);
 }
 
 TEST_F(TimeoutClassUpdaterTest, ScansAtItsStart) {

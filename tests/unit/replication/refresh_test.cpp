@@ -146,7 +146,8 @@ TEST(RefreshTest, OldTimeoutHoldsWhenTheShorterClassIsLoweredAgain) {
   push_timeouts(cluster, 3, 1s);
   const SessionTable& table = cluster.get_node(3).table;
   EXPECT_FALSE(cluster.run_until([&] { return !table.find(entry.key); }, 10s));
-  EXPECT_TRUE(cluster.run_until([&] { return !table.find(entry.key); }));
+  EXPECT_EQ(table.find(entry.key).value_or(StoredSession{entry}).entry.value.timeout_class, 0);
+  EXPECT_TRUE(cluster.run_until([&] { return !table.find(entry.key); }, 12s));
 }
 
 TEST(RefreshTest, DelayedRefreshOfAReturningFilterDoesNotUndoAChangeOfClass) {
