@@ -224,7 +224,10 @@ bool Administrator::needs_forced_recovery() const {
     return !dead.is_alive() && restart_times_.at(dead.get_id()) >= kForever &&
            std::ranges::any_of(world_.nodes, [&](const Node& node) { return node.knows_peer(dead.get_id()); });
   };
-  return (std::ranges::any_of(world_.nodes, stays_dead) || have_voters_lost_disks()) &&
+  // A filter knows of an insert that only a lost disk may have had.
+  const bool awaits_lost_disk = (world_.fault_history.lost_disk_nodes & world_.select_nodes(&Node::is_voter)).any() &&
+                                hidden_volumes_.none() && is_command_requested("no stored data on");
+  return (std::ranges::any_of(world_.nodes, stays_dead) || have_voters_lost_disks() || awaits_lost_disk) &&
          is_command_requested("seawall cluster recover");
 }
 

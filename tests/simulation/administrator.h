@@ -59,7 +59,7 @@ class Administrator final : public Observer {
   void drain_node(Node& node, const std::function<void(bool is_drained)>& continuation, bool is_stop = false);
   /// Reports a finding if granted stops alone leave no activation quorum of the roster that `node` knows.
   void check_stopped_nodes(const Node& node);
-  /// Forces a recovery if the faults are over, a node stays dead or two voters have lost their disks, the promises
+  /// Forces a recovery if the faults are over, a node stays dead or a needed voter's disk is lost, the promises
   /// permit a wait and the status asks for it. Any other wait ends as the finding no-recovery, whatever the status
   /// says.
   void supervise_recovery();

@@ -37,8 +37,9 @@ void NodeDisk::run_step(Duration now) {
   if (now < stalled_until || (queue_.empty() && now < next_sync_time_)) return;
   files_.remaining_write_count = now < full_until ? 0 : MemoryFileSystem::kUnlimitedWrites;
   if (now >= next_sync_time_ && unsynced_last_insert) {
-    enqueue_write(0, [version = *std::exchange(unsynced_last_insert, std::nullopt)](Stores& stores) {
-      storage::store_last_insert(stores.directory, version);
+    enqueue_write(0, [this](Stores& stores) {
+      storage::store_last_insert(stores.directory, *unsynced_last_insert);
+      unsynced_last_insert.reset();
     });
   }
   for (const auto& write : queue_) {

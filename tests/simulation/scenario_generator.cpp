@@ -84,6 +84,20 @@ void add_missing_volumes(Scenario& scenario, Random& random) {
   }
 }
 
+/// One voter is down and another's disk is full. The site then restarts without the volume of the third.
+void add_outdated_images(Scenario& scenario, Random& random) {
+  const Duration start = random.draw_between(6s, 8s);
+  const NodeMask voters = scenario.get_nodes(NodeKind::kVoter);
+  const NodeMask hidden_voter = draw_node(voters, random);
+  const NodeMask full_voter = draw_node(voters & ~hidden_voter, random);
+  const NodeMask dead_voter = voters & ~hidden_voter & ~full_voter;
+  if (dead_voter.any()) scenario.faults.push_back({FaultKind::kKill, 500ms, start, dead_voter});
+  scenario.faults.push_back({FaultKind::kFullDisk, 1s, start - 1s, full_voter});
+  scenario.faults.push_back({FaultKind::kPowerLoss, start, 500ms, scenario.get_nodes() & ~hidden_voter & ~dead_voter});
+  scenario.faults.push_back({FaultKind::kHideVolume, start, random.draw_between(3s, 5s), hidden_voter});
+  scenario.lost_session_age_max = 2500ms;
+}
+
 /// Gives a fault nodes if it has none, and a link fault a second side.
 void correct_nodes(const Scenario& scenario, Fault& fault, Random& random) {
   const bool is_link_fault = fault.kind >= FaultKind::kPartition && fault.kind < FaultKind::kRandomLinks;
@@ -137,6 +151,14 @@ Scenario extend_scenario(Scenario scenario, bool may_replace_faults) {
 
 Scenario apply_variant(Scenario scenario, Variant variant) {
   Random random = Random(scenario.seed ^ 0x7a97'7a97'7a97'7a97).split_stream();
+  if (variant == Variant::kOutdatedImages && scenario.pattern == "random" && random.draw_percent(50)) {
+    scenario.pattern = "outdated-images";
+    scenario.skips_warm_up = false;
+    scenario.faults.clear();
+    scenario.sessions.clear();
+    add_outdated_images(scenario, random);
+    complete_scenario(scenario, random);
+  }
   scenario.submits_stale_classes =
       variant == Variant::kStaleClasses && !scenario.changes_timeouts && scenario.timeouts[0] != scenario.timeouts[1];
   // A fixed mirror holds expiry for as long as its tracker is missing, and confirms no flow meanwhile.

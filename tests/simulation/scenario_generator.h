@@ -14,8 +14,8 @@ Scenario generate_scenario(uint64_t seed, const std::string& pattern = {}, size_
 /// restores, stops, and the postponement of faults.
 Scenario extend_scenario(Scenario scenario, bool may_replace_faults);
 
-enum class Variant : uint8_t { kNone, kTap, kStaticMirror, kStaleClasses };
-inline constexpr size_t kVariantCount = 4;
+enum class Variant : uint8_t { kNone, kTap, kStaticMirror, kStaleClasses, kOutdatedImages };
+inline constexpr size_t kVariantCount = 5;
 
 /// Changes the inputs of `scenario`, unless its faults rule that out.
 Scenario apply_variant(Scenario scenario, Variant variant);

@@ -58,18 +58,25 @@ struct DiskStore::Parts {
       unstored_roster.reset();
   }
 
+  void write_last_insert() {
+    if (unstored_last_insert && try_write([&] { storage::store_last_insert(directory, *unstored_last_insert); }))
+      unstored_last_insert.reset();
+  }
+
+  /// Also repeats a write that has failed.
   void post_last_insert() {
-    if (!unposted_last_insert) return;
     is_last_insert_queued = true;
-    boost::asio::post(file_thread, [this, version = *std::exchange(unposted_last_insert, std::nullopt)] {
-      try_write([&] { storage::store_last_insert(directory, version); });
+    boost::asio::post(file_thread, [this, version = std::exchange(unposted_last_insert, std::nullopt)] {
+      if (version) unstored_last_insert = version;
+      write_last_insert();
       is_last_insert_queued = false;
     });
   }
 
   std::optional<replication::Version> unposted_last_insert;
   std::atomic<bool> is_last_insert_queued = false;
-  std::optional<replication::Roster> unstored_roster;  ///< Only file_thread uses this member and the next.
+  std::optional<replication::Roster> unstored_roster;  ///< Only file_thread uses this member and the next two.
+  std::optional<replication::Version> unstored_last_insert;
   storage::RetiredAddresses retired_addresses;
   Instant maintenance_deadline = Instant::min();
   uint64_t last_sync_count = 0;

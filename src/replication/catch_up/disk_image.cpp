@@ -86,7 +86,8 @@ void ImageWriter::write_image() {
   if (has_table_to_store()) advance_images();
   if (committed_ || !has_table_to_store() || !does_other_voter_lack_image()) urgent_since_ = clock_.get_now();
   local_.summary.image_state = compute_state();
-  if (peers_.is_filter(peers_.get_local_id()) && store_.is_verified() &&
+  // Before the first activation there is no insert, and the bootstrap permits may start the site again.
+  if (peers_.is_filter(peers_.get_local_id()) && store_.is_verified() && store_.get_state().active_rules.version != 0 &&
       std::exchange(local_.stored_last_insert, store_.get_last_insert()) != store_.get_last_insert()) {
     environment_.store_last_insert(store_.get_last_insert());
   }

@@ -12,14 +12,7 @@ SiteData assess_site_data(const PeerTable& peers, const std::function<const Summ
     });
   };
   const auto get_start_state = [](const Summary& summary) { return summary.start_state.value_or(StartState{}); };
-  // The first activation consumes the permits of two voters, so no two remain.
-  if (has_node([](const Summary& summary) { return summary.was_verified; }) ||
-      Quorums::is_voter_quorum(
-          count_nodes([&](const Summary& summary) { return get_start_state(summary).may_bootstrap; }))) {
-    return SiteData::kSufficient;
-  }
-  const NodeCounts with_data = count_nodes(std::mem_fn(&Summary::has_data));
-  if (Quorums::is_voter_quorum(with_data)) return SiteData::kSufficient;
+  if (has_node([](const Summary& summary) { return summary.was_verified; })) return SiteData::kSufficient;
 
   Version newest_table;
   Version last_insert;
@@ -29,14 +22,25 @@ SiteData assess_site_data(const PeerTable& peers, const std::function<const Summ
     newest_table = std::max(newest_table, summary->stored);
     last_insert = std::max(last_insert, get_start_state(*summary).last_insert);
   }
+  const Quorums quorums = peers.get_quorums();
+  const NodeCounts with_data = count_nodes(std::mem_fn(&Summary::has_data));
+  const bool has_data_quorum = Quorums::is_voter_quorum(with_data);
+  // An image lacks commits if its disk was full or slow, so a voter without data may have been their only holder.
+  if (newest_table < last_insert && !quorums.has_all_voters(with_data)) {
+    return newest_table.is_set() || has_data_quorum ? SiteData::kPartial : SiteData::kAbsent;
+  }
+  // The first activation consumes the permits of two voters, so no two remain.
+  if (has_data_quorum || Quorums::is_voter_quorum(count_nodes(
+                             [&](const Summary& summary) { return get_start_state(summary).may_bootstrap; }))) {
+    return SiteData::kSufficient;
+  }
   if (!newest_table.is_set()) return SiteData::kAbsent;
   // One of three voters may have missed any commit. Only the filters can then prove that its table is not outdated.
-  const Quorums quorums = peers.get_quorums();
   const NodeCounts witnesses{with_data.voter_count, count_nodes([&](const Summary& summary) {
                                                       return get_start_state(summary).last_insert.is_set();
                                                     }).filter_count};
-  const bool has_every_session = quorums.intersects_every_commit(with_data) ||
-                                 (quorums.intersects_every_insert(witnesses) && newest_table >= last_insert);
+  const bool has_every_session =
+      quorums.intersects_every_commit(with_data) || quorums.intersects_every_insert(witnesses);
   return has_every_session && quorums.intersects_every_activation(with_data) ? SiteData::kSufficient
                                                                              : SiteData::kPartial;
 }

@@ -10,6 +10,8 @@ namespace seawall::replication {
 ///
 /// Invariant: a cluster id has one history. Nodes without data cannot tell a first start from missing volumes, so an
 /// empty table starts only with two voters' bootstrap permits, or where the nodes prove that it continues the history.
+///
+/// Invariant: while a voter has no data, no view starts unforced from a table below any node's last insert.
 enum class SiteData : uint8_t {
   kAbsent,   ///< Only a bootstrap starts a view.
   kPartial,  ///< The missing data directories may hold commits, so the operator must force a recovery.

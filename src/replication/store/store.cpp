@@ -180,7 +180,6 @@ void Store::prepare_reload(const ReplicatedState& state) {
       !is_ancestor && merged.view != tip.view && !own_chain.contains(tip) && !state.chain.has_forgotten(merged);
   if (is_other_branch && phase_ != Phase::kEmpty) {
     report_divergence(fmt::format("version {} is not an ancestor of {}", format_version(merged), format_version(tip)));
-    if (is_from_disk_) return discard();
   }
   while (!log_.get_tail().empty() && state.chain.contains(log_.get_tail().front().version)) log_.take_first_of_tail();
   // Two branches count their ticks apart, so while a recovery collects this node's sessions, its clock expires none.

@@ -79,6 +79,22 @@ TEST_F(DiskStoreTest, ReportsWriteErrors) {
   EXPECT_EQ(store.get_error_count(), 2);
 }
 
+TEST_F(DiskStoreTest, FailedWriteOfTheLastInsertIsRepeated) {
+  const replication::Version version{.view = {.epoch = 1}, .index = 7};
+  {
+    DiskStore store(directory, 1, nullptr);
+    std::filesystem::create_directory(directory / "last-insert");
+    store.store_last_insert(version);
+    store.run_maintenance(Instant{});
+    std::promise<void> is_attempted;
+    store.post_write([&] { is_attempted.set_value(); });
+    is_attempted.get_future().wait();
+    ASSERT_EQ(store.get_error_count(), 1);
+    std::filesystem::remove(directory / "last-insert");
+  }
+  EXPECT_EQ(DiskStore(directory, 1, nullptr).load_last_insert(), version);
+}
+
 TEST_F(DiskStoreTest, DeletedOrTruncatedImageFails) {
   std::vector<replication::ImageId> failed_images;
   DiskStore store(directory, 1, [&](replication::ImageId image) { failed_images.push_back(image); });

@@ -165,6 +165,48 @@ TEST_F(SiteDataTest, SingleImageStartsNoSiteUnlessMostFiltersProveThatItIsComple
   expect_state(kStoredCount, {0});
 }
 
+/// Only voter 0 and the filters have stored the last inserts, and voter 0 starts without its volume.
+class OutdatedImagesTest : public SiteDataTest {
+ protected:
+  void SetUp() override {
+    SiteDataTest::SetUp();
+    save_disks();
+    const auto outdated_disks = disks;
+    ASSERT_EQ(cluster.insert_sessions(kStoredCount, ProofLevel::kStrong), kStoredCount);
+    save_disks();
+    for (const NodeId voter : {1, 2}) disks.at(voter) = outdated_disks.at(voter);
+    restart_site({1, 2, 3, 4});
+  }
+};
+
+TEST_F(OutdatedImagesTest, SiteWaitsForTheMissingVolume) {
+  expect_wait("seawall cluster recover");
+  start_node(0, disks.at(0));
+  expect_state(kStoredCount, {0});
+}
+
+TEST_F(OutdatedImagesTest, VolumeThatReturnsAfterAForcedRecoveryKeepsItsSessions) {
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.run_request(1, &Replica::force_recovery).outcome, RequestOutcome::kSucceeded);
+  expect_state(0, {0});
+  start_node(0, disks.at(0));
+  cluster.run_for(2s);
+  expect_state(kStoredCount, {0});
+}
+
+TEST_F(OutdatedImagesTest, SiteStartsIfNoVoterHasTheLastInsert) {
+  disks.at(0) = disks.at(1);
+  restart_site({0, 1, 2, 3, 4});
+  expect_state(0, {0});
+}
+
+TEST_F(SiteDataTest, ForgottenPermitsStartNoSecondHistoryBesideAFilterWithData) {
+  save_disks();
+  restart_site({3, 4});
+  for (const NodeId voter : {0, 1}) cluster.get_node(voter).replica.permit_bootstrap(cluster.now);
+  expect_wait("seawall restore");
+}
+
 /// A tracker is added, and all other nodes return with disks from before that.
 class AddedNodeTest : public SiteDataTest {
  protected:
