@@ -12,7 +12,9 @@ replication::NodeSet list_fixed_mirror_trackers(const ClusterConfig& cluster, st
       return other.id != node.id && other.role == Role::kTracker && other.site == node.site &&
              other.packet_address == node.packet_address;
     });
-    const bool has_sender_without_bfd = !cluster.mirror_sources.empty() || node.id == gre_receiver;
+    const bool has_servers = std::ranges::any_of(
+        cluster.nodes, [&](const NodeConfig& other) { return other.role == Role::kFilter && other.site == node.site; });
+    const bool has_sender_without_bfd = (has_servers && !cluster.mirror_sources.empty()) || node.id == gre_receiver;
     trackers.set(node.id, !node.mirror_interface.empty() || (has_sender_without_bfd && !has_shared_address));
   }
   return trackers;

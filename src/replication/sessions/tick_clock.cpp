@@ -1,9 +1,11 @@
 #include "replication/sessions/tick_clock.h"
 
 #include <algorithm>
+#include <bit>
 #include <functional>
 #include <limits>
 #include <ranges>
+#include <utility>
 
 #include "replication/core/fixed_mirrors.h"
 
@@ -238,12 +240,12 @@ bool TickClock::have_packets_moved(const NodeSet& missing_nodes, const NodeSet& 
   if ((missing_nodes & find_fixed_mirror_trackers(peers_, local_.routing)).any()) return false;
   const RouterSet listed_routers = find_listed_routers(role_nodes);
   if (listed_routers != 0) return (listed_routers & ~ready_routers) == 0;
-  // A location that only has a vote gets no packets. Its nodes must have said so.
-  const std::vector<RosterEntry>& nodes = store_.get_state().roster.nodes;
-  return std::ranges::all_of(nodes, [&](const RosterEntry& node) {
-    return !missing_nodes.test(node.id) || (peers_.get_peer(node.id).summary.routing &&
-                                            split_by_role(peers_.get_sites().get_site_nodes(node.id))[0].none());
-  });
+  // A location that only has a vote gets no packets: it has no filter, and all routers belong to other sites.
+  const auto is_without_filters = [&](const NodeSet& site) {
+    return (site & missing_nodes).any() && split_by_role(site)[0].none();
+  };
+  return std::ranges::any_of(peers_.get_sites().list_sites(), is_without_filters) &&
+         std::cmp_greater_equal(std::popcount(find_listed_routers(~NodeSet())), local_.routing.router_ids.size());
 }
 
 /// The node may be back before the next tick, which then finds no node missing.

@@ -36,5 +36,12 @@ TEST(MirrorInputs, SwitchesAndGreAreFixedOnlyAtAnUnsharedAddress) {
   EXPECT_EQ(list_fixed_mirror_trackers(cluster, std::nullopt), NodeSet(0b100));
 }
 
+TEST(MirrorInputs, SwitchesSendNothingToALocationWithoutFilters) {
+  ClusterConfig cluster = make_cluster();
+  cluster.mirror_sources = {Address::from_ipv4(9)};
+  cluster.nodes[2].site = "third";
+  EXPECT_EQ(list_fixed_mirror_trackers(cluster, std::nullopt), NodeSet());
+}
+
 }  // namespace
 }  // namespace seawall

@@ -125,5 +125,34 @@ TEST_F(FixedMirrorTest, RouterThatOnlyTheMissingNodeListsHoldsExpiry) {
   EXPECT_FALSE(wait_for_expiry(3 * kExpiryBound));
 }
 
+/// Two sites have a voter, two filters and a router each. The third location has only voter 2.
+TEST(RouterlessVoterTest, ItsDeathHoldsExpiryOnlyOnceEvenIfThePrimaryNeverHeardIt) {
+  TestCluster cluster{3, 4};
+  const auto get_site = [](NodeId id) { return id == 2 ? 2 : id % 2; };
+  for (RosterEntry& node : cluster.options.roster.nodes) {
+    node.descriptor = R"({"site": "site-)" + std::to_string(get_site(node.id)) + R"("})";
+  }
+  const auto start_node = [&](NodeId id) {
+    const RouterSet router = id == 2 ? 0 : RouterSet{1} << get_site(id);
+    cluster.start_node(id).routing = {router, router, router, {}, false, std::nullopt, {1, 2}};
+  };
+  const auto expect_expiry = [&] {
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.are_all_ready(); }));
+    cluster.run_for(1s);
+    ASSERT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
+    cluster.kill_node(2);
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.get_node(6).table.get_counts().total == 0; }, kExpiryBound));
+  };
+  cluster.limits.timeouts.fill(kIdleTimeout);
+  for (NodeId id = 0; id < 7; ++id) start_node(id);
+  expect_expiry();
+  for (const NodeId voter : {0, 1}) {
+    start_node(voter);
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.are_all_ready(); }));
+    cluster.run_for(1s);
+  }
+  expect_expiry();
+}
+
 }  // namespace
 }  // namespace seawall::replication
