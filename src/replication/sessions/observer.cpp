@@ -42,8 +42,9 @@ void Observer::collect_refreshes(Instant ready_since) {
   if (hit_time_max_ == kNever && table_.has_marked_hit()) hit_time_max_ = clock_.get_now();
   expire_adopted_sessions();
   if (local_.get_dirty_bit_policy() == Store::DirtyBits::kClearCovered) {
-    forget_outdated_hits();
-    hit_time_max_ = std::max(hit_time_max_, local_.clear_dirty_until);  // A member's hits are not all marked.
+    // A node that follows the log without being a member dates all its hits, and each tick can outdate some.
+    if (std::exchange(checked_tick_, tick_) != tick_ || local_.is_member()) forget_outdated_hits();
+    if (local_.is_member()) hit_time_max_ = std::max(hit_time_max_, local_.clear_dirty_until);
     store_.resubmit_truncated_entries();
     check_completed(progress_due);
     collect_dirty(progress_due);

@@ -58,6 +58,7 @@ class Observer {
   bool was_verified_ = false;
   bool could_submit_ = false;
   Tick tick_;
+  Tick checked_tick_;  ///< The last one in which forget_outdated_hits was due.
   Instant tick_time_ = kNever;
   uint64_t generation_ = 0;
   uint64_t resubmission_count_ = 0;

@@ -1,5 +1,6 @@
 // The input that waits at a tracker while it is paused.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/replication/test_cluster.h"
@@ -59,6 +60,40 @@ TEST_F(WaitingInputTest, PacketThatWaitedAtAPausedNodeRevivesNoSession) { EXPECT
 
 TEST_F(WaitingInputTest, PacketWithinTheTimeoutOfItsClassRestoresTheSession) {
   EXPECT_TRUE(is_revived_by_resume(0b10));
+}
+
+TEST_F(WaitingInputTest, HitAtANodeWithoutALinkToThePrimaryRevivesNoSession) {
+  tracker = &cluster.get_node(3);
+  cluster.run_for(1s);
+  submit_flow(cluster.get_node(tracker_id));
+  ASSERT_TRUE(wait_for_session(1s));
+  cluster.cut_link(3, cluster.get_primary());
+  cluster.run_for(2s);
+  observe_packet(0);
+  ASSERT_TRUE(wait_for_expiry(10s));
+  cluster.run_for(5s);
+  cluster.cut_links.clear();
+  EXPECT_FALSE(wait_for_session(3s));
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST_F(WaitingInputTest, PacketAfterTheLastReportKeepsItsSessionOnEveryNode) {
+  establish_session();
+  const SessionValue value = tracker->table.find(entry.key).value().entry.value;
+  ASSERT_TRUE(cluster.run_until([&] { return tracker->table.get_clock().horizons[0] + 1 == value.active_until; }));
+  // The tick now waits for this filter alone.
+  TestNode& filter = cluster.get_node(3);
+  filter.are_workers_running = false;
+  cluster.run_for(400ms);
+  observe_packet(0);
+  tracker->send_delay = 50ms;
+  filter.are_workers_running = true;
+  const auto has_expired = [&] {
+    const auto session = cluster.get_node(4).table.find(entry.key);
+    return !session || !session->is_live;
+  };
+  const bool is_dropped_elsewhere = cluster.run_until(has_expired, 500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_dropped_elsewhere), "is_dropped_elsewhere");
 }
 
 // The tracker is no member when its worker takes a packet, and is paused before the look-up.
