@@ -8,6 +8,7 @@
 #include "lab/traffic/model/hashing.h"
 #include "packet/builder.h"
 #include "packet/parser.h"
+#include "session/query_probe.h"
 
 namespace seawall::lab {
 namespace {
@@ -166,6 +167,11 @@ std::optional<uint64_t> read_tag(ByteView datagram) {
   const uint8_t* header = &datagram[kDatagramIpOffset];
   const bool is_ipv6 = load_big_endian_16(header - 2) == kEtherTypeIpv6;
   const bool is_tcp = header[is_ipv6 ? 6 : 9] == kProtocolTcp;
+  // The payload of a filter's probe is no tag, although it may decode as one.
+  const auto load_word = [&](size_t offset) { return __builtin_bswap64(load_unaligned<uint64_t>(header + offset)); };
+  if (is_probe_address(is_ipv6 ? Address{load_word(8), load_word(16)} : Address::from_ipv4(load_word(12) >> 32))) {
+    return std::nullopt;
+  }
   const size_t segment_offset = kDatagramIpOffset + get_ip_header_size(is_ipv6);
   size_t offset = segment_offset + (is_tcp ? kTcpTagOffset : kUdpTagOffset);
   if (!is_tcp && datagram.size() > offset && datagram[segment_offset + kUdpHeaderSize] == 0xff) {

@@ -3,8 +3,10 @@
 #include <gtest/gtest.h>
 
 #include "lab/traffic/model/address_plan.h"
+#include "packet/builder.h"
 #include "packet/checksum.h"
 #include "packet/parser.h"
+#include "session/query_probe.h"
 
 namespace seawall::lab {
 namespace {
@@ -46,6 +48,16 @@ TEST(FrameTest, EveryVariantParsesWithValidChecksums) {
     frame.tag = 0x0123'4567'89ab'cdef * variant;
     SCOPED_TRACE(variant);
     expect_valid_frame(frame);
+  }
+}
+
+TEST(FrameTest, QueryProbeOfAFilterHasNoTag) {
+  const Bytes payload(33, 1);
+  for (const Address& source : {kFirstIpv4ProbeAddress, kFirstIpv6ProbeAddress}) {
+    PacketSpec probe{.source = source, .destination = get_server_address(7, !source.is_ipv4()), .payload = payload};
+    EXPECT_EQ(read_tag(build_datagram(probe)), std::nullopt);
+    probe.source.low += kProbeAddressCount;
+    EXPECT_NE(read_tag(build_datagram(probe)), std::nullopt);
   }
 }
 
