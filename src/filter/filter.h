@@ -98,6 +98,7 @@ class Filter {
     std::vector<HashedKey> keys;        ///< Only with their hashes.
     std::vector<PacketHeader> headers;  ///< Only with their lengths and Fragment values.
 
+    void append_range(const PacketBatch& batch, size_t first_index, size_t end_index);
     void clear() {
       datagrams.clear();
       verdicts.clear();
@@ -138,11 +139,14 @@ class Filter {
 
   // Fragments. The stages above classify a first one like any packet, and never see a later one.
 
+  /// Prefetches the cells of the AddressIndex for the undropped fragments of one kind.
+  void prefetch_fragment_sources(Fragment fragment) const;
   /// Passes the batch's fragments through the FragmentBuffer, and returns the verdicts of the rebuilt batch.
   std::span<const Verdict> hold_fragments(const BatchContext& context);
   /// Applies what needs no first fragment.
   Verdict classify_later_fragment(const Packet& packet, const rules::RuleSet& rules);
-  /// Returns whether the FragmentBuffer has taken the fragment, whose verdict is to forward it.
+  /// Returns whether the FragmentBuffer has taken the fragment, whose verdict is to forward it. Appends the
+  /// fragments that leave the buffer to fragment_groups_.
   bool try_hold_fragment(size_t index, const Packet& packet, const BatchContext& context);
   void append_packet(ByteView datagram, uint64_t flow_hash, const PacketHeader& header, Verdict verdict);
   void append_groups(std::span<FragmentGroup> groups, const BatchContext& context);

@@ -9,23 +9,61 @@ namespace {
 /// A fragment with a lower TTL might expire behind the filter, and leave its datagram incomplete at the server.
 constexpr uint8_t kFragmentTtlMin = 4;
 
+/// It has no branch, because first and later fragments alternate unpredictably.
+IndexList find_forwarded_fragments(const PacketBatch& batch, auto is_selected) {
+  IndexList indexes;
+  uint16_t* end = indexes.get_end();
+  for (size_t index = 0; index < batch.datagrams.size(); ++index) {
+    *end = static_cast<uint16_t>(index);
+    end += to_opaque_count(is_selected(batch.headers[index].fragment)) &
+           to_opaque_count(batch.verdicts[index].is_forwarded());
+  }
+  indexes.set_end(end);
+  return indexes;
+}
+
 }  // namespace
+
+[[gnu::noinline]] void Filter::prefetch_fragment_sources(Fragment fragment) const {
+  for (const size_t index :
+       find_forwarded_fragments(batch_, [fragment](Fragment other) { return other == fragment; })) {
+    const auto [source, destination] = batch_.get_addresses(index);
+    state_.address_index.prefetch(state_.address_index.hash_pair(source, destination));
+  }
+}
 
 std::span<const Verdict> Filter::hold_fragments(const BatchContext& context) {
   rebuilt_batch_.clear();
-  for (size_t index = 0; index < batch_.datagrams.size(); ++index) {
+  prefetch_fragment_sources(Fragment::kFirst);
+  size_t copied_count = 0;
+  for (const size_t index :
+       find_forwarded_fragments(batch_, [](Fragment fragment) { return fragment != Fragment::kNone; })) {
     Verdict& verdict = batch_.verdicts[index];
-    if (batch_.headers[index].fragment != Fragment::kNone && verdict.is_forwarded()) {
-      Packet packet{};
-      parse_datagram(batch_.datagrams[index], packet);
-      if (context.rules != nullptr && !context.local_bypass && packet.fragment == Fragment::kLater) {
-        verdict = classify_later_fragment(packet, *context.rules);
-      }
-      if (context.holds_fragments && verdict.is_forwarded() && try_hold_fragment(index, packet, context)) continue;
+    Packet packet{};
+    parse_datagram(batch_.datagrams[index], packet);
+    if (context.rules != nullptr && !context.local_bypass && packet.fragment == Fragment::kLater) {
+      verdict = classify_later_fragment(packet, *context.rules);
     }
-    append_packet(batch_.datagrams[index], batch_.keys[index].hash, batch_.headers[index], verdict);
+    if (!context.holds_fragments || !verdict.is_forwarded()) continue;
+    fragment_groups_.clear();
+    const bool is_held = try_hold_fragment(index, packet, context);
+    if (!is_held && fragment_groups_.empty()) continue;
+    rebuilt_batch_.append_range(batch_, copied_count, index);
+    copied_count = index + (is_held ? 1 : 0);
+    append_groups(fragment_groups_, context);
   }
+  rebuilt_batch_.append_range(batch_, copied_count, batch_.datagrams.size());
   return finish_rebuilt_batch();
+}
+
+void Filter::RebuiltBatch::append_range(const PacketBatch& batch, size_t first_index, size_t end_index) {
+  const auto append = [&](auto& target, const auto& source) {
+    target.insert(target.end(), source.data() + first_index, source.data() + end_index);
+  };
+  append(datagrams, batch.datagrams);
+  append(verdicts, batch.verdicts);
+  append(keys, batch.keys);
+  append(headers, batch.headers);
 }
 
 std::span<const Verdict> Filter::classify_fragment_groups(std::span<FragmentGroup> groups,
@@ -64,11 +102,9 @@ bool Filter::try_hold_fragment(size_t index, const Packet& packet, const BatchCo
              packet.destination_port,
              packet.protocol};
   }
-  fragment_groups_.clear();
   const bool is_accepted =
       state_.fragment_buffer.add_fragment(read_fragment_header(packet), is_held ? batch_.datagrams[index] : ByteView(),
                                           first, context.next_hop, context.now, fragment_groups_);
-  append_groups(fragment_groups_, context);
   if (is_held && !is_accepted) verdict = {Reason::kUnrelatedFragment};
   return is_held && is_accepted;
 }

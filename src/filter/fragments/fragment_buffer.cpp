@@ -1,7 +1,7 @@
 #include "filter/fragments/fragment_buffer.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
-#include <absl/container/node_hash_map.h>
 
 #include <algorithm>
 #include <boost/intrusive/list.hpp>
@@ -20,11 +20,14 @@ constexpr size_t kFragmentOverhead = 96;
 constexpr uint64_t kSourceNoticeRate = 50'000;
 constexpr std::array<uint64_t, 4> kSiteNoticeRates{1, 50'000, 250'000, 1'000'000};
 
-/// A datagram that stays incomplete costs a worker ten times as much as a refused fragment. So these limit the new
-/// datagrams per second in each part, except for a known source with under kFreeDatagramCount incomplete ones.
-constexpr uint64_t kDatagramRate = 50'000;
-constexpr uint64_t kServerDatagramRate = 20'000;
+/// A datagram that stays incomplete costs a worker about 4 microseconds in cache misses, so these rates bound the time
+/// that a flood can take. Anyone can send from addresses without a session.
+constexpr DatagramBudget::Rates kSessionlessRates{.total = 10'000, .per_server = 4000};
+constexpr DatagramBudget::Rates kSessionRates{.total = 50'000, .per_server = 20'000};
+/// An address with a session needs no budget while it has fewer incomplete datagrams.
 constexpr size_t kFreeDatagramCount = 8;
+/// A datagram that is complete within this time was cheap, and its tokens are refunded.
+constexpr Duration kRefundDuration = std::chrono::milliseconds(20);
 
 constexpr BucketTime kBurst = kBucketSecond / 4;
 constexpr size_t kQueuedNoticeCountMax = size_t{1} << 16;
@@ -91,6 +94,8 @@ struct Datagram : ListHook<ByPart>, ListHook<BySource>, ListHook<ByChange> {
   Source* source = nullptr;
   Endpoint next_hop;  ///< For the router that sent its latest fragment.
   Instant expiry;
+  DatagramBudget* charged_budget = nullptr;
+  Instant refund_end = Instant::min();
   size_t size = 0;
   uint8_t part = 0;
   bool is_split = false;  ///< Other filters may know of it.
@@ -116,6 +121,9 @@ struct Source : DatagramQueue<BySource> {
   bool has_passed_first_fragment = false;
 };
 
+/// Returns whether a first fragment with this reason is more than any spoofed first attempt.
+bool has_evidence(Reason reason) { return reason <= Reason::kExpectedReply && reason != Reason::kAdmitted; }
+
 }  // namespace
 
 /// The datagrams of some of the sources.
@@ -140,7 +148,11 @@ class FragmentBuffer::Shard {
       datagram.source->has_passed_first_fragment = true;
     }
     mark_changed(datagram);
-    if (datagram.first && datagram.is_complete()) {
+    const bool is_complete = datagram.is_complete();
+    if (is_complete && now < datagram.refund_end) {
+      datagram.charged_budget->refund_datagram(buffer_.hash_(datagram.key.destination));
+    }
+    if (datagram.first && is_complete) {
       take_group(datagram, Outcome::kUndecided, groups);
       if (!datagram.is_split) erase_datagram(datagram, groups);  // Otherwise a sweep must report its last fragments.
     }
@@ -152,7 +164,7 @@ class FragmentBuffer::Shard {
     const std::scoped_lock lock(mutex_);
     const auto position = datagrams_.find(hash_datagram(header.key, pair_hash));
     if (position == datagrams_.end()) return;
-    Datagram& datagram = position->second;
+    Datagram& datagram = *position->second;
     auto* fragment = std::ranges::find(datagram.fragments, header.range, &HeldFragment::range);
     if (fragment == datagram.fragments.end() || fragment->frame.empty()) return;
     groups.push_back({.outcome = Outcome::kReleased, .key = header.key, .next_hop = datagram.next_hop});
@@ -196,17 +208,26 @@ class FragmentBuffer::Shard {
   /// Returns null if the datagram is new and exceeds the budgets.
   Datagram* find_or_insert_datagram(const Arrival& arrival, Instant now) {
     const uint64_t hash = hash_datagram(arrival.header.key, arrival.pair_hash);
-    if (const auto position = datagrams_.find(hash); position != datagrams_.end()) return &position->second;
+    if (const auto position = datagrams_.find(hash); position != datagrams_.end()) return position->second.get();
     const PairLevel level = buffer_.address_index_.find(arrival.pair_hash);
     const Part session_part = level == PairLevel::kWeak ? kWeakAddress : kStrongAddress;
     const Part part = level == PairLevel::kNone ? kUnknownAddress : session_part;
-    if (arrival.header.range.size == 0 || !try_charge_datagram(arrival, part, to_bucket_time(now))) return nullptr;
+    if (arrival.header.range.size == 0) return nullptr;
+    DatagramBudget* const budget = find_budget(arrival, part);
+    if (budget != nullptr && !budget->try_charge_datagram(buffer_.hash_(arrival.header.key.destination),
+                                                          is_preferred(arrival, part), to_bucket_time(now))) {
+      return nullptr;
+    }
     if (datagrams_.empty()) buffer_.used_shard_count_.fetch_add(1, std::memory_order_relaxed);
-    Datagram& datagram = datagrams_[hash];
+    Datagram& datagram = *(datagrams_[hash] = std::make_unique<Datagram>());
     datagram.key = arrival.header.key;
     datagram.hash = hash;
+    datagram.charged_budget = budget;
+    if (budget != nullptr) datagram.refund_end = now + kRefundDuration;
     datagram.pair_hash = arrival.pair_hash;
-    datagram.source = &sources_[arrival.pair_hash];
+    std::unique_ptr<Source>& source = sources_[arrival.pair_hash];
+    if (!source) source = std::make_unique<Source>();
+    datagram.source = source.get();
     datagram.source->datagrams.push_back(datagram);
     ++datagram.source->datagram_count;
     set_part(datagram, part, now);
@@ -214,19 +235,24 @@ class FragmentBuffer::Shard {
     return &datagram;
   }
 
-  bool try_charge_datagram(const Arrival& arrival, Part part, BucketTime now) {
-    if (part == kUnknownAddress && arrival.header.range.offset == 0) return true;  // Admission has charged it.
+  /// Returns the budget of a new datagram from an address of `part`, or null if it needs none.
+  DatagramBudget* find_budget(const Arrival& arrival, Part part) {
+    if (part != kUnknownAddress) {
+      const auto source = sources_.find(arrival.pair_hash);
+      if (source == sources_.end() || source->second->datagram_count < kFreeDatagramCount) return nullptr;
+    } else if (arrival.header.range.offset == 0) {
+      if (arrival.holder) return nullptr;  // The holder has charged it, and kSiteNoticeRates bound its notices.
+      part = kPassedFirstFragment;
+    }
+    return &buffer_.datagram_budgets_.at(part);
+  }
+
+  bool is_preferred(const Arrival& arrival, Part part) const {
+    if (part != kUnknownAddress) return false;
+    if (arrival.first) return has_evidence(arrival.first->verdict.reason);
     const auto source = sources_.find(arrival.pair_hash);
-    const bool is_new_source = source == sources_.end();
-    const bool is_known = part != kUnknownAddress || (!is_new_source && source->second.has_passed_first_fragment);
-    if (is_known && (is_new_source || source->second.datagram_count < kFreeDatagramCount)) return true;
-    Budgets& budgets = buffer_.budgets_.at(part);
-    const Address& server = arrival.header.key.destination;
-    TokenBucket& server_budget = budgets.by_server.at(buffer_.hash_(server) % budgets.by_server.size());
-    // A server without a flood has no debt, and keeps its tokens while floods at others take the total.
-    const BucketTime tolerance = server_budget.get_debt(now) == 0 ? 2 * kBurst : kBurst;
-    return server_budget.try_take(now, compute_cost(kServerDatagramRate, 1), kBurst) &&
-           budgets.all_servers.try_take(now, compute_cost(kDatagramRate, 1), tolerance);
+    return source != sources_.end() && source->second->has_passed_first_fragment &&
+           source->second->datagram_count < kFreeDatagramCount;
   }
 
   void set_part(Datagram& datagram, Part part, Instant now) {
@@ -264,7 +290,7 @@ class FragmentBuffer::Shard {
   void report_fragments(Datagram& datagram, BucketTime now, uint32_t filters_in_use,
                         std::vector<AddressedNotice>& notices) {
     TokenBucket& source_budget = datagram.source->notice_budget;
-    TokenBucket& site_budget = buffer_.budgets_.at(datagram.part).notices;
+    TokenBucket& site_budget = buffer_.notice_budgets_.at(datagram.part);
     for (HeldFragment& fragment : datagram.fragments) {
       if (fragment.is_reported || fragment.holder) continue;
       if (!source_budget.try_take(now, compute_cost(kSourceNoticeRate, 1), kBurst) ||
@@ -290,9 +316,9 @@ class FragmentBuffer::Shard {
   /// A source above its limit loses its own oldest datagram, and a full shard the oldest of its largest part.
   void evict_datagrams(uint64_t pair_hash, std::vector<FragmentGroup>& groups) {
     if (const auto source = sources_.find(pair_hash); source != sources_.end()) {
-      for (size_t size = source->second.size; size > kSourceSizeMax;) {
-        size -= source->second.datagrams.front().size;
-        erase_datagram(source->second.datagrams.front(), groups);
+      for (size_t size = source->second->size; size > kSourceSizeMax;) {
+        size -= source->second->datagrams.front().size;
+        erase_datagram(source->second->datagrams.front(), groups);
       }
     }
     const auto add_part_size = [](size_t sum, const auto& part) { return sum + part.size; };
@@ -304,14 +330,18 @@ class FragmentBuffer::Shard {
   FragmentBuffer& buffer_;
   std::mutex mutex_;
   std::array<DatagramQueue<ByPart>, kPartCount> parts_;
-  absl::node_hash_map<uint64_t, Source> sources_;  ///< By AddressIndex::hash_pair.
-  DatagramList<ByChange> changed_datagrams_;       ///< Since the last sweep.
-  absl::node_hash_map<uint64_t, Datagram> datagrams_;
+  // The maps store their keys inline, so that a rehash takes no cache miss per element.
+  absl::flat_hash_map<uint64_t, std::unique_ptr<Source>> sources_;  ///< By AddressIndex::hash_pair.
+  DatagramList<ByChange> changed_datagrams_;                        ///< Since the last sweep.
+  absl::flat_hash_map<uint64_t, std::unique_ptr<Datagram>> datagrams_;
   bool had_silent_filter_ = false;
 };
 
 FragmentBuffer::FragmentBuffer(const AddressIndex& address_index, const KeyedHash& hash)
-    : address_index_(address_index), hash_(hash) {
+    : address_index_(address_index),
+      hash_(hash),
+      datagram_budgets_{DatagramBudget(kSessionlessRates), DatagramBudget(kSessionlessRates),
+                        DatagramBudget(kSessionRates), DatagramBudget(kSessionRates)} {
   for (auto& shard : shards_) shard = std::make_unique<Shard>(*this);
 }
 
@@ -321,7 +351,6 @@ bool FragmentBuffer::add_fragment(const FragmentHeader& header, ByteView frame,
                                   const std::optional<FirstFragment>& first, const Endpoint& next_hop, Instant now,
                                   std::vector<FragmentGroup>& groups) {
   const uint64_t pair_hash = address_index_.hash_pair(header.key.source, header.key.destination);
-  address_index_.prefetch(pair_hash);
   return shards_.at(pair_hash % kShardCount)->add_fragment({header, pair_hash, frame, first, next_hop}, now, groups);
 }
 

@@ -11,6 +11,7 @@
 #include "base/keyed_hash.h"
 #include "base/time.h"
 #include "config/cluster_config.h"
+#include "filter/fragments/datagram_budget.h"
 #include "filter/limits/token_bucket.h"
 #include "filter/verdict.h"
 #include "session/address_index.h"
@@ -103,13 +104,6 @@ class FragmentBuffer {
   /// The parts of the buffer. A flood in one takes neither the memory nor the budgets of another.
   enum Part : uint8_t { kUnknownAddress, kPassedFirstFragment, kWeakAddress, kStrongAddress, kPartCount };
 
-  struct Budgets {
-    TokenBucket notices;
-    // For new datagrams.
-    TokenBucket all_servers;
-    std::array<TokenBucket, 1024> by_server;
-  };
-
   class Shard;
 
   class NoticeQueue {
@@ -127,7 +121,8 @@ class FragmentBuffer {
   const AddressIndex& address_index_;
   KeyedHash hash_;
   std::array<std::unique_ptr<Shard>, kShardCount> shards_;
-  std::array<Budgets, kPartCount> budgets_{};
+  std::array<TokenBucket, kPartCount> notice_budgets_{};
+  std::array<DatagramBudget, kPartCount> datagram_budgets_;
   NoticeQueue inbox_;
   NoticeQueue outbox_;
   std::atomic<size_t> used_shard_count_ = 0;

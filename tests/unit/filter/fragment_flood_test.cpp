@@ -111,6 +111,61 @@ TEST_P(FragmentFloodTest, FloodAboveTheRateOfNewDatagramsLeavesRetransmissionsAn
   EXPECT_EQ(site.count_incomplete_datagrams(), 0);
 }
 
+constexpr const char* kWideRules = R"([[protected]]
+                                      prefix = '198.18.0.0/16'
+                                      services = ['udp/27015']
+                                      [[rule]]
+                                      action = 'allow'
+                                      protocol = 'udp'
+                                      destination_port = 30000)";
+
+Address make_wide_server(uint32_t index) { return Address::from_ipv4(0xc612'0000 + index); }
+
+/// Sends 200,000 fragments per second to 4,096 servers, first and later ones in turn. Admission passes the first ones.
+void send_wide_flood(FragmentSite& site, Duration duration, uint32_t& number) {
+  for (int step = 0; step < duration / 5us; ++step, ++number, site.advance_time(5us)) {
+    const PacketSpec flood = make_udp(make_spoofed_address(number), 1024, make_wide_server(number / 2 % 4096));
+    site.send_fragment(build_fragments(flood, 1, 2, 64)[number % 2]);
+  }
+}
+
+TEST(WideFragmentFlood, IsRefusedOnArrival) {
+  FragmentSite site(1, kWideRules);
+  uint32_t number = 0;
+  send_wide_flood(site, 500ms, number);
+  const int initial_count = site.counts[Reason::kUnrelatedFragment];
+  send_wide_flood(site, 1s, number);
+  EXPECT_GE(site.counts[Reason::kUnrelatedFragment] - initial_count, 179'000);
+}
+
+TEST(WideFragmentFlood, LeavesRetransmissionsAllowedDatagramsAndMostOtherServers) {
+  FragmentSite site(1, kWideRules);
+  uint32_t number = 0;
+  send_wide_flood(site, 1s, number);
+  int other_join_count = 0;
+  for (uint32_t index = 0; index < 100; ++index) {
+    const PacketSpec join = make_udp(make_spoofed_address(1'000'000 + index), 5000, make_wide_server(index));
+    const PacketSpec allowed = make_udp(make_spoofed_address(2'000'000 + index), 5000, join.destination, 30'000);
+    const PacketSpec other_join = make_udp(make_spoofed_address(3'000'000 + index), 1, make_wide_server(5000 + index));
+    for (const PacketSpec& spec : {join, allowed, other_join}) site.send_fragments(build_fragments(spec, 1));
+    send_wide_flood(site, 1ms, number);
+    site.send_fragments(build_fragments(join, 2));
+    EXPECT_GE(site.count_complete_datagrams(join.source), 1) << index;
+    EXPECT_EQ(site.count_complete_datagrams(allowed.source), 1) << index;
+    other_join_count += site.count_complete_datagrams(other_join.source);
+  }
+  EXPECT_GE(other_join_count, 65);  // The flooded servers share the buckets of 22% of the others.
+  EXPECT_EQ(site.count_incomplete_datagrams(), 0);
+}
+
+TEST(CompleteDatagrams, NeedNoBudget) {
+  FragmentSite site(1, kWideRules);
+  for (uint16_t number = 0; number < 50'000; ++number, site.advance_time(10us)) {
+    site.send_fragments(build_fragments(make_udp(kPlayer, 5000, kServer, 30'000), number, 2, 64), number % 2 == 0);
+  }
+  EXPECT_EQ(site.count_complete_datagrams(kPlayer), 50'000);
+}
+
 TEST_P(FragmentFloodTest, FloodOfLaterFragmentsCostsASessionNothingAndCausesNoNotices) {
   site.add_session(kFlow);
   const auto send_fragment = [&](uint32_t number) { send_later_fragment(make_spoofed_address(number), 1); };
