@@ -77,3 +77,21 @@ that the filter held when it withdrew waited for over 1 s, which the lab counts 
 ## What remains
 
 A stall of 40 ms of one filter or its router still ends a BFD session, because it looks like the failure that must be detected within 60 ms.
+
+## The drain ratio
+
+The age of the oldest packet understates a starved worker's queue by its drain ratio: the span of arrivals that it reads, over the time that this takes.
+Longest delay of `slow-filter` in ms, on a machine with a load average of about 100 and 1.4 to 5.7% steal time:
+
+| Build | Four cores | Two cores |
+|---|---|---|
+| Withdraws at an age of 100 ms | 310 to 378 (4 runs, alternating with the last row) | 591 to 997 (6 runs) |
+| Withdraws at age / ratio of 100 ms | | 671 to 1,000 (8 runs); a traced run lost packets and withdrew twice without a fault |
+| The same, only below a ratio of 0.3 | 217 to 286 | 893 to 1,000 (6 runs, none with a loss, one invalid) |
+
+- **The second row was wrong.** A worker with a quarter of its core keeps a backlog of 30 to 70 ms, and its ratio falls to a half now and then.
+- **Two busy cores are not fixed.** The trace shows that the worker then gets 3% of a core, because other processes take most of its millisecond after
+  `SIGCONT`. Its second read came 73 ms after the first, and draining 130 ms of arrivals took 2 s.
+- **Measuring from another thread was rejected on paper.** It sees the queue sooner, but a worker that has not run for 40 ms looks the same whether it
+  is starved or was preempted once, and the latter must not withdraw.
+- A cold worker took over 500 ns per packet, which barred the last two levels of shedding. A starved worker now uses them anyway.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/time.h"
+#include "filter/overload/drain_meter.h"
 
 namespace seawall::filter {
 
@@ -24,10 +25,12 @@ class OverloadDetector {
   static constexpr Duration kSessionsOnlyAge = std::chrono::milliseconds(40);
   /// A lightly loaded worker that was descheduled has old packets too, but fewer than this.
   static constexpr uint64_t kBacklogPacketCountMin = 65'536;
-  /// A worker that gets little CPU time needs most of a second to read that many. Its backlog's age grows while it
-  /// reads, whereas that of a descheduled worker falls from the first read.
-  static constexpr Duration kStarvedAgeIncrease = std::chrono::milliseconds(100);
-  static constexpr uint64_t kStarvedPacketCountMin = 8192;
+  /// A worker with little CPU time or with costly packets needs up to a second to read that many. Its backlog grows
+  /// while it reads, whereas that of a descheduled worker shrinks from the first read. Then this many suffice.
+  static constexpr uint64_t kGrowingPacketCountMin = 8192;
+  /// A worker with a lower drain ratio is starved: its queue holds several times as much work as its age suggests. The
+  /// ratio of one that merely competes for its core falls to about a half now and then.
+  static constexpr double kStarvedRatio = 0.3;
   /// The backlog would return as soon as shedding ends, so it lasts this much longer, unless the worker becomes idle.
   static constexpr Duration kHoldDuration = std::chrono::seconds(2);
   /// Above this, the bursts of a flood delay players by milliseconds.
@@ -56,26 +59,44 @@ class OverloadDetector {
   /// `backlog_age` is DatagramPort::get_backlog_age after the worker's latest read, which returned `packet_count`
   /// packets.
   OverloadLevel update_level(Instant now, Duration backlog_age, uint64_t packet_count) {
-    if (backlog_packet_count_ == 0) backlog_start_age_ = backlog_age;
-    backlog_packet_count_ = backlog_age > kBacklogAgeMin ? backlog_packet_count_ + packet_count : 0;
-    const bool is_starved =
-        backlog_packet_count_ > kStarvedPacketCountMin && backlog_age > backlog_start_age_ + kStarvedAgeIncrease;
-    if (!is_starved && (backlog_packet_count_ <= kBacklogPacketCountMin || backlog_age <= kStartAge)) {
+    if (backlog_.packet_count == 0 || backlog_age <= kBacklogAgeMin) backlog_ = {DrainMeter(now, backlog_age)};
+    if (backlog_age > kBacklogAgeMin) backlog_.packet_count += packet_count;
+    backlog_.meter.record_read(now, backlog_age);
+    expected_wait_ = backlog_age;
+    if (backlog_.packet_count > kGrowingPacketCountMin && backlog_.meter.get_ratio() < 1) {
+      backlog_.has_grown = true;
+      if (backlog_.meter.get_ratio() < kStarvedRatio) {
+        backlog_.is_starved = true;
+        expected_wait_ = std::chrono::round<Duration>(backlog_age / backlog_.meter.get_ratio());
+      }
+    }
+    if ((!backlog_.has_grown && backlog_.packet_count <= kBacklogPacketCountMin) || backlog_age <= kStartAge) {
       return now < hold_end_ ? OverloadLevel::kModerate : OverloadLevel::kNone;
     }
     hold_end_ = now + kHoldDuration;
     window_has_backlog_ = true;
-    if (backlog_age > kQuietServicesOnlyAge && is_selection_costly_ &&
-        (is_starved || backlog_packet_count_ > 3 * kBacklogPacketCountMin)) {
+    if (backlog_age > kQuietServicesOnlyAge &&
+        (backlog_.is_starved || (is_selection_costly_ && backlog_.packet_count > 3 * kBacklogPacketCountMin))) {
       return backlog_age > kSessionsOnlyAge ? OverloadLevel::kSessionsOnly : OverloadLevel::kQuietServicesOnly;
     }
     if (backlog_age > kCriticalAge) return OverloadLevel::kCritical;
     return backlog_age > kSevereAge ? OverloadLevel::kSevere : OverloadLevel::kModerate;
   }
 
+  /// Returns the `backlog_age` of the last update_level or, if the worker is starved, how long a new packet will wait.
+  Duration get_expected_wait() const { return expected_wait_; }
+
  private:
-  uint64_t backlog_packet_count_ = 0;
-  Duration backlog_start_age_{};
+  /// The state since the age of the oldest packet was last at most kBacklogAgeMin.
+  struct Backlog {
+    DrainMeter meter;
+    uint64_t packet_count = 0;
+    bool has_grown = false;
+    bool is_starved = false;
+  };
+
+  Backlog backlog_;
+  Duration expected_wait_{};
   Instant hold_end_ = Instant::min();
   Instant window_start_;
   Duration window_cpu_time_{};

@@ -27,7 +27,7 @@ void FilterWorker::run(WorkerHandle& handle) {
                                                    : filter::FragmentBuffer::kSweepInterval);
     const uint64_t previous_shed_count = count_shed_packets(filter_);
     process_datagrams(datagrams, handle.begin_batch(datagrams.size()));
-    handle.report_backlog_age(port_->get_backlog_age());
+    handle.report_backlog_age(overload_detector_.get_expected_wait());
     if (count_shed_packets(filter_) != previous_shed_count) {
       pressure_end_.store(context_.now + kPressureDuration, std::memory_order_relaxed);
     }
@@ -47,8 +47,9 @@ void FilterWorker::process_datagrams(std::span<const Datagram> datagrams, const 
       (view.health == Health::kReady && view.may_be_routed) || (view.health != Health::kDown && !datagrams.empty());
   context_.share_start = budget_divisor_.update_share_start(view.now, is_in_use);
   overload_detector_.measure_utilization(view.now, datagrams.size(), read_thread_cpu_time);
-  if (can_shed_)
-    context_.overload_level = overload_detector_.update_level(view.now, port_->get_backlog_age(), datagrams.size());
+  const filter::OverloadLevel level =
+      overload_detector_.update_level(view.now, port_->get_backlog_age(), datagrams.size());
+  if (can_shed_) context_.overload_level = level;
   sampler_registry_.refresh_list(samplers_, sampler_generation_);
   input_sampler_.sample_batch(datagrams.size(), view.now, [&](size_t index) {
     return std::pair{datagrams[index].payload, TrafficStage::kReceived};
