@@ -202,7 +202,6 @@ inline bool Filter::apply_rule(const Packet& packet, uint32_t rule_index, const 
     verdict = make_rule_verdict(Reason::kRateLimit, rule_index);
     return true;
   }
-  if (rule.action == rules::Action::kAllow && shedder_) shedder_->record_allowed_packet(packet, context);
   const bool is_denied = rule.action == rules::Action::kDeny;
   verdict = make_rule_verdict(is_denied ? Reason::kDenyRule : Reason::kAllowRule, rule_index);
   return is_denied || rule.action == rules::Action::kAllow;

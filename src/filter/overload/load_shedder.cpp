@@ -40,7 +40,7 @@ constexpr uint16_t kCancelledMissCount = kHitPeriod / 2;
 /// send.
 struct SheddingLimits {
   uint32_t quiet_rate;
-  uint32_t admitted_flow_rate;  ///< And as many again at services with an allow rule.
+  uint32_t admitted_flow_rate;
   uint32_t retry_rate;
   uint32_t flood_rate;  ///< First attempts at flooded services.
 };
@@ -74,6 +74,7 @@ void LoadShedder::shed_misses(const BatchContext& context) {
   kept_bits_ = {};
   std::memcpy(batch_.verdicts.data(), kOverloadVerdicts.data(), batch_.datagrams.size() * sizeof(Verdict));
   for (const size_t index : batch_.hits) batch_.verdicts[index] = {};
+  for (const size_t index : allowed_selector_.select_packets(context)) keep_packet(index);
   IndexList portless;
   if (batch_.has_portless_packets)
     batch_.misses.move_if(portless, [this](size_t index) { return !batch_.has_ports(index); });
@@ -88,24 +89,10 @@ void LoadShedder::shed_misses(const BatchContext& context) {
   collect_kept_packets();
 }
 
-void LoadShedder::record_allowed_packet(const Packet& packet, const BatchContext& context) {
-  batch_time_ = context.now;
-  miss_counters_.begin_batch(context.now - uncounted_duration_);
-  const rules::ServerRef server = context.rules->find_server(packet.destination);
-  size_t counter_index = MissCounters::kPortlessIndex;
-  if (packet.has_ports()) {
-    const SlotState key{SlotState::pack_key(make_inbound_key(packet))};
-    counter_index = get_counter_index(server.policy->find_service(Transport{packet.protocol}, packet.destination_port),
-                                      hash_target(digest_address(packet.destination), key, packet.tcp_flags));
-  }
-  miss_counters_.mark_allowed(miss_counters_.locate_record(server.index), counter_index);
-}
-
 void LoadShedder::begin_batch(const BatchContext& context) {
   const SheddingLimits limits = get_limits(context.overload_level);
   quiet_selector_.adapt_to_rate(limits.quiet_rate, context.now);
   flood_selector_.adapt_to_rate(limits.flood_rate, context.now);
-  allowed_selector_.adapt_to_rate(limits.admitted_flow_rate, context.now);
   quiet_address_selector_.adapt_to_rate(kQuietAddressRate, context.now);
   retry_selector_.adapt_to_rate(limits.retry_rate, context.now);
   admitted_flow_selector_.adapt_to_rate(limits.admitted_flow_rate, context.now);
@@ -262,15 +249,13 @@ inline bool LoadShedder::select_miss(const ServiceCounter& counter, uint32_t sam
     count = std::min(count, miss_counters_.add_misses(port_hash, sample_period));
   }
   if (count <= kQuietCountMax) return quiet_selector_.select_packet(count);
-  FairSelector& selector =
-      MissCounters::is_allowed(*counter.record, counter.index) ? allowed_selector_ : flood_selector_;
-  if (counter.index != MissCounters::kPortlessIndex && selector.selects_less_than_one_in(kMissPeriod, count)) {
+  if (counter.index != MissCounters::kPortlessIndex && flood_selector_.selects_less_than_one_in(kMissPeriod, count)) {
     flooded_targets_.insert_target(target_hashes_[counter.packet_index]);
     address_counters_.mark_flooded(get_address_counter_index(counter.packet_index));
   } else if (sample_period != 1) {
     flooded_targets_.erase_target(target_hashes_[counter.packet_index]);
   }
-  return selector.select_packet(count, sample_period);
+  return flood_selector_.select_packet(count, sample_period);
 }
 
 [[gnu::noinline]] void LoadShedder::select_portless_packets(const IndexList& indexes, const BatchContext& context) {

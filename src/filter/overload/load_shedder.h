@@ -7,6 +7,7 @@
 
 #include "filter/counters.h"
 #include "filter/overload/address_miss_counters.h"
+#include "filter/overload/allowed_packet_selector.h"
 #include "filter/overload/fair_selector.h"
 #include "filter/overload/flooded_target_cache.h"
 #include "filter/overload/miss_counters.h"
@@ -28,10 +29,6 @@ class LoadShedder {
   /// Removes packets from the batch's misses, with Reason::kOverload or the denial of a rule. `context` has rules and
   /// an overload level.
   void shed_misses(const BatchContext& context);
-
-  /// Gives the service of `packet`, which an allow rule has passed, a class of its own. Call it without an overload
-  /// too.
-  void record_allowed_packet(const Packet& packet, const BatchContext& context);
 
  private:
   using Indexes = std::span<const uint16_t>;
@@ -71,13 +68,13 @@ class LoadShedder {
   SharedState& state_;
   PacketBatch& batch_;
   RuleCounters& rule_counters_;
+  AllowedPacketSelector allowed_selector_{state_, batch_};
   MissCounters miss_counters_;
   AddressMissCounters address_counters_;
   FloodedTargetCache flooded_targets_{state_.flow_hash(6)};
   FairSelector quiet_selector_{state_.flow_hash(2), MissCounters::kCountMax};
   FairSelector quiet_address_selector_{state_.flow_hash(9), AddressMissCounters::kCountMax};
   FairSelector flood_selector_{state_.flow_hash(3), MissCounters::kCountMax};
-  FairSelector allowed_selector_{state_.flow_hash(8), MissCounters::kCountMax};
   FairSelector retry_selector_{state_.flow_hash(4), UINT32_MAX};
   FairSelector admitted_flow_selector_{state_.flow_hash(5), UINT32_MAX};
   uint64_t random_state_ = state_.flow_hash(7);

@@ -57,32 +57,22 @@ class MissCounters {
     return add_to_count(hashed_counts_[hash >> (64 - kHashBitCount)], miss_count);
   }
 
-  /// The mark lasts until the address gets no miss for 8 s.
-  void mark_allowed(Record& record, size_t index) const { get_count(record, index) |= kAllowedFlag; }
-  static bool is_allowed(const Record& record, size_t index) { return (record.counts[index] & kAllowedFlag) != 0; }
-
   void cancel_misses(Record& record, size_t index, uint16_t miss_count) const {
     uint16_t& count = get_count(record, index);
-    count -= std::min<uint16_t>(count & kCountMax, miss_count);
+    count -= std::min(count, miss_count);
   }
 
  private:
   static constexpr uint32_t kRecordCount = 1 << 18;
-  static constexpr uint16_t kAllowedFlag = kCountMax + 1;  ///< Beside a count: an allow rule has passed such a packet.
   static constexpr int kHashBitCount = 15;
 
   template <size_t Size>
   static void halve_counts(std::array<uint16_t, Size>& counts, uint16_t epoch_count) {
-    const uint16_t kept_flag = epoch_count < 16 ? kAllowedFlag : 0;
     const int shift = std::min<int>(epoch_count, 15);
-    for (uint16_t& count : counts) count = (count & kept_flag) | (count & kCountMax) >> shift;
+    for (uint16_t& count : counts) count >>= shift;
   }
 
-  static uint32_t add_to_count(uint16_t& count, uint32_t amount) {
-    const uint32_t sum = std::min((count & kCountMax) + amount, kCountMax);
-    count = (count & kAllowedFlag) | sum;
-    return sum;
-  }
+  static uint32_t add_to_count(uint16_t& count, uint32_t amount) { return count = std::min(count + amount, kCountMax); }
 
   uint16_t& get_count(Record& record, size_t index) const {
     if (record.epoch != epoch_) [[unlikely]] {

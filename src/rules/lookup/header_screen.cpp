@@ -96,6 +96,7 @@ void HeaderScreen::add_bit(size_t position, const std::vector<const Rule*>& rule
   };
   kinds_[kUdpKind] |= select_bit(kProtocolUdp);
   for (uint32_t flags = 0; flags < kUdpKind; ++flags) kinds_[flags] |= select_bit(Matcher::kTcpKindBase + flags);
+  if (std::ranges::any_of(rules, [](const Rule* rule) { return rule->action == Action::kAllow; })) allow_bits_ |= bit;
   AddressBits& address_bits = select_block_rules(bit) != 0 ? block_address_bits_ : other_address_bits_;
   if (std::ranges::none_of(rules, [](const Rule* rule) { return rule->match.source.matches_all(); })) {
     address_bits.source |= bit;

@@ -54,10 +54,48 @@ TEST(OverloadDetector, ShedsAfterFewPacketsIfTheAgeGrowsWhileTheWorkerReads) {
   for (const auto& [read_size, expected_level] :
        {std::pair{2000, OverloadLevel::kSessionsOnly}, std::pair{64, OverloadLevel::kNone}}) {
     OverloadDetector detector;
-    for (Duration age = 10ms; age <= 110ms; age += 10ms) {
-      ASSERT_EQ(detector.update_level(kStart, age, read_size), OverloadLevel::kNone);
+    for (int read = 1; read < 5; ++read) {
+      ASSERT_EQ(detector.update_level(kStart + read * 10ms, read * 9ms, read_size), OverloadLevel::kNone);
     }
-    EXPECT_EQ(detector.update_level(kStart, 120ms, read_size), expected_level);
+    for (int read = 5; read <= 12; ++read) {
+      EXPECT_EQ(detector.update_level(kStart + read * 10ms, read * 9ms, read_size), expected_level);
+    }
+  }
+}
+
+TEST(OverloadDetector, ShedsCostlyPacketsBeforeTheyWaitTenMilliseconds) {
+  // The worker reads 320,000 of 400,000 packets per second.
+  OverloadDetector detector;
+  Duration elapsed{};
+  while (detector.update_level(kStart + elapsed, elapsed / 5, 320) == OverloadLevel::kNone) elapsed += 1ms;
+  EXPECT_LT(elapsed / 5, 10ms);
+}
+
+TEST(OverloadDetector, ExpectsTheWaitOfANewPacketFromTheDrainRatio) {
+  // The worker reads 1 ms of arrivals in each period of 10 ms.
+  OverloadDetector detector;
+  for (int period = 1; period <= 3; ++period) detector.update_level(kStart + period * 10ms, period * 9ms, 3000);
+  EXPECT_EQ(detector.get_expected_wait(), 270ms);
+  detector.update_level(kStart + 40ms, 20ms, 3000);
+  EXPECT_EQ(detector.get_expected_wait(), 20ms);
+}
+
+TEST(OverloadDetector, ExpectsNoLongerWaitOfAWorkerThatReadsHalfOfItsPackets) {
+  OverloadDetector detector;
+  for (int period = 1; period <= 16; ++period) {
+    detector.update_level(kStart + period * 10ms, period * 5ms, 10'000);
+    EXPECT_EQ(detector.get_expected_wait(), period * 5ms);
+  }
+}
+
+TEST(OverloadDetector, ExpectsNoLongerWaitAfterOneStallWithinABacklog) {
+  OverloadDetector detector;
+  Instant now = kStart;
+  for (int stall = 0; stall < 2; ++stall, now += 70ms) {
+    for (Duration age = 60ms + stall * 30ms; age > 20ms; age -= 2ms, now += 1ms) {
+      ASSERT_EQ(detector.update_level(now, age, 1000), OverloadLevel::kNone);
+      ASSERT_EQ(detector.get_expected_wait(), age);
+    }
   }
 }
 
@@ -309,6 +347,49 @@ TEST_F(OverloadTest, ShedsNoAllowedPacketAtAServiceThatGetsMoreThanEachFloodedOn
   };
   context.overload_level = OverloadLevel::kCritical;
   EXPECT_GT(send_flood(50ms, make_allowed_packet)[Reason::kOverload], 85'000);
+}
+
+TEST_F(OverloadTest, ShedsNoneOfAnAllowedFloodBeforeItIsCritical) {
+  const auto make_packet = [](uint32_t number) { return make_udp(make_spoofed_address(number), 1, kServer, 30'000); };
+  for (const OverloadLevel level : {OverloadLevel::kModerate, OverloadLevel::kSevere}) {
+    context.overload_level = level;
+    EXPECT_EQ(send_flood(50ms, make_packet)[Reason::kAllowRule], 100'000);
+  }
+}
+
+TEST_F(OverloadTest, ShedsNoPacketOfAnAllowedSourceAtAFloodedService) {
+  push_rules(R"([[rule]]
+                action = 'deny'
+                source = '99.0.0.0/8'
+                [[rule]]
+                action = 'allow'
+                source = '98.0.0.1'
+                [[rule]]
+                action = 'allow'
+                protocol = 'udp'
+                destination_port = 30000)");
+  const Address allowed = parse_address("98.0.0.1");
+  // It comes from unlisted and from denied sources, and has allowed packets and packets without ports.
+  const auto make_packet = [](uint32_t number) {
+    const Address source = number % 4 == 0 ? Address::from_ipv4(99U << 24 | number) : make_spoofed_address(number);
+    PacketSpec spec = make_udp(source, 1024, kServer, number % 4 == 1 ? 30'000 : kGamePort);
+    if (number % 4 == 2) spec.fragment_offset = 1480;
+    return spec;
+  };
+  PacketSpec first_fragment = make_udp(allowed, 5000);
+  first_fragment.has_more_fragments = true;
+  for (const OverloadLevel level : {OverloadLevel::kModerate, OverloadLevel::kCritical,
+                                    OverloadLevel::kQuietServicesOnly, OverloadLevel::kSessionsOnly}) {
+    context.overload_level = level;
+    for (uint16_t port = 5000; port < 5050; ++port) {
+      send_flood(1ms, make_packet);
+      ASSERT_EQ(get_reason(make_udp(allowed, port)), Reason::kAllowRule);
+      ASSERT_EQ(get_reason({.source = allowed, .destination = kServer, .protocol = 47}), Reason::kAllowRule);
+      ASSERT_EQ(get_reason(first_fragment), Reason::kAllowRule);
+      ASSERT_TRUE(is_forwarded({.source = allowed, .destination = kServer, .fragment_offset = 1480}));
+    }
+  }
+  EXPECT_GT(send_flood(50ms, make_packet)[Reason::kOverload], 85'000);
 }
 
 TEST_F(OverloadTest, AdmitsUnknownClientsOfTheFloodedServiceByTheirRetries) {
