@@ -24,13 +24,14 @@ ByteView RefreshAdmission::remove_excess_sessions(ByteView submitted, size_t acc
   return fitting_entries_;
 }
 
-size_t RefreshAdmission::admit_refreshes(ByteView submitted, ReporterState reporter, Bytes& accepted) {
+size_t RefreshAdmission::admit_refreshes(ByteView submitted, ReporterState reporter, const SessionLimits* limits,
+                                         Bytes& accepted) {
   const bool may_have_stale_classes = reporter != ReporterState::kContinuous;
   submitted = remove_excess_sessions(submitted, accepted.size());
   size_t accepted_count = 0;
   weak_entries_.clear();
   while (!submitted.empty()) accepted_count += admit_strong_refreshes(submitted, may_have_stale_classes, accepted);
-  accepted_count += admit_weak_refreshes(reporter, accepted);
+  accepted_count += admit_weak_refreshes(reporter, limits, accepted);
   counters_.refreshes_sequenced += accepted_count;
   return accepted_count;
 }
@@ -85,7 +86,7 @@ size_t RefreshAdmission::admit_strong_refreshes(ByteView& submitted, bool may_ha
   return accepted_count;
 }
 
-size_t RefreshAdmission::admit_weak_refreshes(ReporterState reporter, Bytes& accepted) {
+size_t RefreshAdmission::admit_weak_refreshes(ReporterState reporter, const SessionLimits* limits, Bytes& accepted) {
   const ReplicatedState& state = store_.get_state();
   keys_.resize(weak_entries_.size());
   stored_.resize(weak_entries_.size());
@@ -96,6 +97,7 @@ size_t RefreshAdmission::admit_weak_refreshes(ReporterState reporter, Bytes& acc
     SessionEntry& entry = weak_entries_[index];
     const SessionValue& stored = stored_[index].entry.value;
     if (!stored_[index].is_live) {
+      if (limits != nullptr) entry = limits->apply_timeout_class(entry);
       entry.value.active_until = compute_active_until(state, entry.key, entry.value.timeout_class);
       stamped_entries_.push_back(entry);
     } else if (reporter == ReporterState::kRejoined && entry.value.proof <= stored.proof) {

@@ -31,15 +31,16 @@ class RefreshAdmission {
   explicit RefreshAdmission(Core& core)
       : table_(core.table), counters_(core.counters), store_(core.store), recent_terms_(core.options.chunk_bytes / 2) {}
 
-  /// Appends to `accepted` the encoded entries that the log needs for `submitted`, and returns their count.
-  size_t admit_refreshes(ByteView submitted, ReporterState reporter, Bytes& accepted);
+  /// Appends to `accepted` the encoded entries that the log needs for `submitted`, and returns their count. `limits`
+  /// is null until this node has loaded a rule set.
+  size_t admit_refreshes(ByteView submitted, ReporterState reporter, const SessionLimits* limits, Bytes& accepted);
 
  private:
   /// Returns `submitted` without the absent sessions that the table has no room for.
   ByteView remove_excess_sessions(ByteView submitted, size_t accepted_bytes);
   /// Takes one group from the front of `submitted`, and leaves the entries that need a look-up in `weak_entries_`.
   size_t admit_strong_refreshes(ByteView& submitted, bool may_have_stale_classes, Bytes& accepted);
-  size_t admit_weak_refreshes(ReporterState reporter, Bytes& accepted);
+  size_t admit_weak_refreshes(ReporterState reporter, const SessionLimits* limits, Bytes& accepted);
 
   const SessionTable& table_;
   Counters& counters_;

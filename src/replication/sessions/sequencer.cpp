@@ -203,7 +203,7 @@ size_t Sequencer::sequence_first(Queue& queue, const SessionLimits* limits) {
 void Sequencer::sequence_entries(const QueuedSubmit& submit, ByteView entries, const SessionLimits* limits) {
   if (submit.kind == SubmitKind::kRefresh) {
     return refresh_pace_.take(
-        static_cast<double>(refresh_admission_.admit_refreshes(entries, submit.reporter, pending_entries_)));
+        static_cast<double>(refresh_admission_.admit_refreshes(entries, submit.reporter, limits, pending_entries_)));
   }
   while (!entries.empty()) {
     submitted_.clear();

@@ -43,6 +43,16 @@ TEST_F(TimeoutClassTest, InsertGetsAtLeastTheClassOfItsService) {
   }
 }
 
+TEST_F(TimeoutClassTest, ResubmissionGetsTheClassOfItsService) {
+  for (const NodeId peer : {0, 1, 2, 4}) cluster.cut_link(3, peer);
+  cluster.run_for(4s);
+  SessionTable& table = cluster.get_node(3).table;
+  table.mark_dirty({key, {table.get_clock().tick, ProofLevel::kStrong, kShortClass}});
+  cluster.cut_links.clear();
+  ASSERT_TRUE(cluster.run_until([this] { return cluster.get_node(4).table.find(key).has_value(); }));
+  EXPECT_EQ(get_stored_value().timeout_class, kServiceClass);
+}
+
 TEST_F(TimeoutClassTest, HigherProofKeepsALongerClass) {
   for (const InsertKind kind : {InsertKind::kConfirmed, InsertKind::kAdopted}) {
     ++key.remote_port;
