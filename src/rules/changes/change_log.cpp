@@ -114,6 +114,12 @@ ChangeLog decode_with_bitmaps(ByteView encoded, uint64_t version, OriginBitmaps&
   return log;
 }
 
+void remove_unlisted_versions(ChangeLog& log) {
+  const std::vector<uint64_t> recorded = log.list_replaced_items();
+  std::erase_if(log.restored_versions_by_hash,
+                [&](const auto& entry) { return !std::ranges::binary_search(recorded, entry.first); });
+}
+
 /// Returns an index in ChangeLog::kRecordCountsMax.
 size_t get_record_group(const ChangeRecord& record) {
   if (record.summary.starts_with(kCustomerSummaryPrefix)) return kChangeKindNames.size();
@@ -180,13 +186,16 @@ uint64_t ChangeLog::find_rollback_version_min(bool includes_servers) const {
   return includes_servers ? std::clamp(complete_after_version, version_min, policy_version - 1) : version_min;
 }
 
-void ChangeLog::add_replaced_item(uint64_t hash, Origin origin) {
+void ChangeLog::add_replaced_item(uint64_t hash, Origin origin, uint64_t version) {
   const size_t size_max = kReplacedHashCountMax * sizeof(hash);
   Bytes& hashes = origin.is_edit ? replaced_edit_items : replaced_file_items;
-  if (hashes.size() >= size_max)
+  if (hashes.size() >= size_max) {
     hashes.erase(hashes.begin(), hashes.begin() + static_cast<ptrdiff_t>(kEvictedHashCount * sizeof(hash)));
+    remove_unlisted_versions(*this);
+  }
   ++added_hash_count;
   restored_versions_by_hash.erase(hash);
+  if (version != 0) restored_versions_by_hash[hash] = version;
   ByteWriter(hashes).write(hash);
 }
 
@@ -199,9 +208,7 @@ void ChangeLog::remove_replaced_items(std::vector<uint64_t> hashes) {
       if (!std::ranges::binary_search(hashes, hash)) ByteWriter(*list).write(hash);
     }
   }
-  const std::vector<uint64_t> recorded = list_replaced_items();
-  std::erase_if(restored_versions_by_hash,
-                [&](const auto& entry) { return !std::ranges::binary_search(recorded, entry.first); });
+  remove_unlisted_versions(*this);
 }
 
 void ChangeLog::record_restored_edits(std::vector<uint64_t> hashes, uint64_t version, const ChangeLog& earlier) {
@@ -266,7 +273,7 @@ void ChangeLog::record_renames(std::span<const Server> previous_servers, std::sp
                                std::span<const ServerRename> transfers) {
   if (!renames.empty()) {
     absl::flat_hash_set<uint64_t> listed_identities;  // A former name that is listed again is no alias.
-    for (const Server& server : servers) listed_identities.insert(hash_identity(server));
+    for (const Server& server : servers) listed_identities.insert({hash_identity(server), hash_server_name(server)});
     std::erase_if(renames,
                   [&](const ServerRename& entry) { return listed_identities.contains(entry.former_identity); });
   }
@@ -274,13 +281,21 @@ void ChangeLog::record_renames(std::span<const Server> previous_servers, std::sp
   const auto add_rename = [&](const ServerRename& rename) {
     if (new_identities.try_emplace(rename.former_identity, rename.latest_identity).second) renames.push_back(rename);
   };
-  std::ranges::for_each(transfers, add_rename);
+  absl::flat_hash_set<uint64_t> transferred_identities;
+  for (const ServerRename& transfer : transfers) {
+    add_rename(transfer);
+    transferred_identities.insert({transfer.former_identity, transfer.latest_identity});
+  }
   for (const Server& server : previous_servers) {
     const Server* successor =
         find_successor(server, std::ranges::equal_range(previous_servers, server.address, {}, &Server::address),
                        std::ranges::equal_range(servers, server.address, {}, &Server::address));
     if (successor == nullptr || successor->name == server.name) continue;
     add_rename({hash_identity(server), hash_identity(*successor)});
+    // A server that moves away leaves its ports, and not its name, to the next one.
+    if (!transferred_identities.contains(hash_identity(server)) &&
+        !transferred_identities.contains(hash_identity(*successor)))
+      add_rename({hash_server_name(server), hash_server_name(*successor)});
   }
   if (new_identities.empty()) return;
   if (renames.size() > kReplacedItemCountMax) renames.erase(renames.begin(), renames.end() - kReplacedItemCountMax);
@@ -324,6 +339,10 @@ uint64_t hash_identity(const Server& server) { return hash_fields(server.address
 uint64_t hash_identity(const Rule& rule) { return hash_fields(rule.name); }
 
 uint64_t hash_identity(const ServerMode& mode) { return hash_fields(mode.address); }
+
+uint64_t hash_server_name(const Server& server) {
+  return server.name.empty() ? hash_identity(server) : hash_fields(server.name, server.address.is_ipv4());
+}
 
 bool has_edit_records(const Spec& file) {
   bool has_edited_item = false;

@@ -40,8 +40,8 @@ struct ChangeLog {
   /// record of another.
   static constexpr std::array<size_t, 5> kRecordCountsMax{128, 1024, 256, 1024, 256};
   static constexpr size_t kReplacedItemCountMax = 32'768;
-  /// Of each list. A replaced item can have a second hash, that of its identity.
-  static constexpr size_t kReplacedHashCountMax = 2 * kReplacedItemCountMax;
+  /// Of each list. A replaced item can have two more hashes: of its identity, and of its own or its owner's name.
+  static constexpr size_t kReplacedHashCountMax = 3 * kReplacedItemCountMax;
 
   uint64_t policy_version = 0;  ///< Made by the last push or rollback. A file must have a higher number.
   uint64_t file_version = 0;    ///< The number that the file of that push stated.
@@ -61,11 +61,13 @@ struct ChangeLog {
   uint64_t added_hash_count = 0;      ///< Of both lists, including the hashes that they no longer have.
   /// The last version that was stored without a log, and so may be an unrecorded edit. No edit makes version 1.
   uint64_t unrecorded_version = 1;
-  /// The Origin::restored_version of each listed hash whose edit a rollback has restored.
+  /// For a listed hash, a version that had its edit, which so has no precedence in a rollback to that version or a
+  /// later one. An edit sets it for identities and names, and a rollback for the hashes that it restores.
   std::map<uint64_t, uint64_t> restored_versions_by_hash;
 
   void add_record(ChangeRecord record);
-  void add_replaced_item(uint64_t hash, Origin origin);
+  /// `version` is that of the edit, or 0 to record none.
+  void add_replaced_item(uint64_t hash, Origin origin, uint64_t version = 0);
   /// Forgets `hashes`, of items that a push has replaced or removed after any edit.
   void remove_replaced_items(std::vector<uint64_t> hashes);
   /// Records that a rollback to `version`, whose log was `earlier`, has restored the edits of `hashes`, and of the
@@ -74,9 +76,9 @@ struct ChangeLog {
   /// Completes a rollback to `version`, whose log was `earlier`. Records again the hashes of `earlier` that pushes have
   /// removed since, and removes those that only a rollback to an older version had recorded again.
   void restore_replaced_items(uint64_t version, const ChangeLog& earlier);
-  /// Returns the version from which a rollback has restored the edit of `hash`, or else `default_version`.
+  /// Returns the version that is known to have had the edit of `hash`, or else `default_version`.
   uint64_t get_restored_version(uint64_t hash, uint64_t default_version) const;
-  /// Returns whether a rollback has restored the edit of `hash` from `version` or an older one.
+  /// Returns whether `version` or an older one is known to have had the edit of `hash`.
   bool is_restored_edit_before(uint64_t hash, uint64_t version) const;
   /// Records each of the unlisted `identities` as removed by an edit, unless it already counts as such.
   void ensure_removals_recorded(std::span<const uint64_t> identities);
@@ -115,6 +117,11 @@ uint64_t hash_item(const ServerMode& mode);
 uint64_t hash_identity(const Server& server);
 uint64_t hash_identity(const Rule& rule);
 uint64_t hash_identity(const ServerMode& mode);
+
+/// Is the same at every address of one IP version, if the server has a name.
+uint64_t hash_server_name(const Server& server);
+/// Is recorded instead of that if a removal leaves the name at another address.
+inline uint64_t hash_partial_removal(const Server& server) { return ~hash_identity(server); }
 
 /// Returns whether the `[edited]` table of `file` states anything.
 bool has_edit_records(const Spec& file);

@@ -1,6 +1,5 @@
 #include "rules/changes/override_moves.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
@@ -9,6 +8,7 @@
 #include "rules/changes/change_log.h"
 #include "rules/changes/item_counter.h"
 #include "rules/changes/overrides.h"
+#include "rules/changes/push_merge.h"
 
 namespace seawall::rules {
 namespace {
@@ -17,82 +17,28 @@ bool has_name(std::span<const Server> servers, const std::string& name) {
   return std::ranges::count(servers, name, &Server::name) != 0;
 }
 
-/// Finds what becomes of each server in a change.
-class Succession {
- public:
-  Succession(const Spec& previous, const ServerEditPlan& plan) : previous_(previous), plan_(plan) {
-    for (const auto& [address, servers] : plan.servers_by_address) {
-      const std::span<const Server> listed = find_servers(previous, address);
-      for (const Server& server : servers) {
-        if (!has_name(listed, server.name)) differences_[get_transfer_key(server)].arrivals.push_back(&server);
-      }
-      for (const Server& server : listed) {
-        if (!has_name(servers, server.name)) ++differences_[get_transfer_key(server)].departure_count;
-      }
-    }
-  }
-
-  std::span<const Server> list_previous_servers(const Address& address) const {
-    return find_servers(previous_, address);
-  }
-  std::span<const Server> list_servers(const Address& address) const { return plan_.servers_by_address.at(address); }
-
-  /// Returns the server that has the name of `server` at its address or at a new one, or else that renames it, or null.
-  const Server* find_next_state(const Server& server) const {
-    const bool is_removed = plan_.removed_keys.contains({server.address, server.name});
-    if (is_removed && server.name.empty()) return nullptr;
-    const Server* successor =
-        find_successor(server, list_previous_servers(server.address), list_servers(server.address));
-    if (successor != nullptr && successor->name == server.name) return successor;
-    if (const Server* transferred = find_transfer(server)) return transferred;
-    const bool is_renamed = successor != nullptr && find_transfer(*successor) == nullptr && !is_removed;
-    return is_renamed ? successor : nullptr;
-  }
-
-  /// Returns the servers at `address` that were there before, under any name.
-  size_t count_staying_servers(const Address& address) const {
-    return std::ranges::count_if(list_previous_servers(address), [&](const Server& server) {
-      const Server* next = find_next_state(server);
-      return next != nullptr && next->address == address;
-    });
-  }
-
- private:
-  struct Difference {
-    std::vector<const Server*> arrivals;
-    size_t departure_count = 0;
-  };
-
-  const Server* find_transfer(const Server& server) const {
-    const Difference& difference = differences_.at(get_transfer_key(server));
-    const bool is_unique = !server.name.empty() && difference.arrivals.size() == 1 && difference.departure_count == 1;
-    return is_unique ? difference.arrivals[0] : nullptr;
-  }
-
-  const Spec& previous_;
-  const ServerEditPlan& plan_;
-  absl::flat_hash_map<TransferKey, Difference> differences_;
-};
+/// A moved override counts as an edit, of the version of `origin`. No rollback keeps one that only a file had set.
+Origin make_moved_origin(Origin origin) {
+  return {.is_edit = true, .restored_version = origin.is_edit ? origin.restored_version : 1};
+}
 
 /// Returns the rules that continue `block`: none if it ends, and no value if it stays as it is.
 std::optional<std::vector<Rule>> move_block(const Rule& block, const Succession& succession) {
-  const Prefix& source = block.match.source.prefixes[0];
   const Address& address = block.match.destination.prefixes[0].address;
   const std::span<const Server> previous = succession.list_previous_servers(address);
-  auto owner = std::ranges::find_if(previous, [&](const Server& server) {
-    return !server.name.empty() && has_block_name(block, source, make_server_target(server, /*is_shared=*/true));
-  });
-  if (owner == previous.end()) {
-    const bool is_for_address = has_block_name(block, source, OverrideTarget{address, to_string(address)});
-    if (!is_for_address || previous.empty() || succession.count_staying_servers(address) > 0) return std::nullopt;
-    if (previous.size() > 1) return std::vector<Rule>();
-    owner = previous.begin();
-  }
-  const Server* next = succession.find_next_state(*owner);
+  if (previous.empty() || (is_address_block(block) && succession.count_staying_servers(address) > 0))
+    return std::nullopt;
+  const Server* owner = find_block_owner(block, previous);
+  if (owner == nullptr && !is_address_block(block)) return std::nullopt;
+  const Server* next = owner == nullptr ? nullptr : succession.find_next_state(*owner);
   if (next == nullptr) return std::vector<Rule>();
   const bool is_shared = succession.list_servers(next->address).size() > 1;
-  std::vector<Rule> rules = make_block_rules(source, make_server_target(*next, is_shared), get_blocked_port(block));
-  for (Rule& rule : rules) rule.expiry_time = block.expiry_time;
+  std::vector<Rule> rules =
+      make_block_rules(block.match.source.prefixes[0], make_server_target(*next, is_shared), get_blocked_port(block));
+  for (Rule& rule : rules) {
+    rule.expiry_time = block.expiry_time;
+    rule.origin = make_moved_origin(block.origin);
+  }
   return rules;
 }
 
@@ -111,7 +57,7 @@ void plan_block_moves(std::span<const Rule* const> blocks, const Succession& suc
     moved_blocks.push_back(block);
     for (const Rule& rule : *rules) {
       Rule& added = added_by_name.try_emplace(rule.name, rule).first->second;
-      added.expiry_time = std::max(added.expiry_time, rule.expiry_time);
+      if (added.expiry_time < rule.expiry_time) added = rule;
     }
   }
   for (const Rule* block : moved_blocks) {
@@ -142,7 +88,7 @@ void plan_mode_moves(std::span<const ServerMode* const> modes, const Succession&
     const Server* next = previous.size() == 1 ? succession.find_next_state(previous[0]) : nullptr;
     if (next != nullptr && succession.list_servers(next->address).size() == 1) {
       moves.modes.outdated.push_back(*mode);
-      moves.modes.added.push_back({next->address, mode->mode, {.is_edit = true}});
+      moves.modes.added.push_back({next->address, mode->mode, make_moved_origin(mode->origin)});
       continue;
     }
     if (next != nullptr) lost.add_item(*next);
@@ -173,6 +119,65 @@ void apply_moves(const ItemMoves<Item>& moves, Key Item::* key, std::vector<Item
 
 }  // namespace
 
+Succession::Succession(const Spec& previous, const ServerEditPlan& plan) : previous_(previous), plan_(plan) {
+  for (const auto& [address, servers] : plan.servers_by_address) {
+    const std::span<const Server> listed = find_servers(previous, address);
+    for (const Server& server : servers) {
+      if (!has_name(listed, server.name)) differences_[get_transfer_key(server)].arrivals.push_back(&server);
+    }
+    for (const Server& server : listed) {
+      if (!has_name(servers, server.name)) ++differences_[get_transfer_key(server)].departure_count;
+    }
+  }
+}
+
+const Server* Succession::find_next_state(const Server& server) const {
+  const bool is_removed = plan_.removed_keys.contains({server.address, server.name});
+  if (is_removed && server.name.empty()) return nullptr;
+  const Server* successor = find_successor(server, list_previous_servers(server.address), list_servers(server.address));
+  if (successor != nullptr && successor->name == server.name) return successor;
+  if (const Server* transferred = find_transfer(server)) return transferred;
+  const bool is_renamed = successor != nullptr && find_transfer(*successor) == nullptr && !is_removed;
+  return is_renamed ? successor : nullptr;
+}
+
+size_t Succession::count_staying_servers(const Address& address) const {
+  return std::ranges::count_if(list_previous_servers(address), [&](const Server& server) {
+    const Server* next = find_next_state(server);
+    return next != nullptr && next->address == address;
+  });
+}
+
+std::vector<Rule> Succession::move_item(const Rule& rule) const {
+  if (!is_server_block(rule) || !plan_.servers_by_address.contains(rule.match.destination.prefixes[0].address))
+    return {rule};
+  return move_block(rule, *this).value_or(std::vector{rule});
+}
+
+std::vector<ServerMode> Succession::move_item(const ServerMode& mode) const {
+  if (!plan_.servers_by_address.contains(mode.address)) return {mode};
+  OverrideMoves moves;
+  plan_mode_moves(std::array{&mode}, *this, moves);
+  return moves.modes.ended.empty() && moves.modes.added.empty() ? std::vector{mode} : moves.modes.added;
+}
+
+const Server* Succession::find_transfer(const Server& server) const {
+  const Difference& difference = differences_.at(get_transfer_key(server));
+  const bool is_unique = !server.name.empty() && difference.arrivals.size() == 1 && difference.departure_count == 1;
+  return is_unique ? difference.arrivals[0] : nullptr;
+}
+
+ServerEditPlan compare_servers(const Spec& previous, const Spec& next) {
+  ServerEditPlan plan;
+  for (const auto& [spec, other] : {std::pair{&previous, &next}, {&next, &previous}}) {
+    for (const Server& server : list_missing_servers(spec->servers, *other)) {
+      const std::span<const Server> servers = find_servers(next, server.address);
+      plan.servers_by_address.try_emplace(server.address, servers.begin(), servers.end());
+    }
+  }
+  return plan;
+}
+
 void OverrideMoves::apply_to(Spec& spec) const {
   apply_moves(blocks, &Rule::name, spec.rules);
   apply_moves(modes, &ServerMode::address, spec.modes);
@@ -183,11 +188,8 @@ OverrideMoves plan_override_moves(const Spec& previous, const ServerEditPlan& pl
                                   std::span<const ServerMode> modes) {
   std::vector<const Rule*> affected_blocks;
   for (const Rule& rule : rules) {
-    const std::vector<Prefix>& destinations = rule.match.destination.prefixes;
-    if (is_timed_block(rule) && rule.match.source.prefixes.size() == 1 && destinations.size() == 1 &&
-        plan.servers_by_address.contains(destinations[0].address)) {
+    if (is_server_block(rule) && plan.servers_by_address.contains(rule.match.destination.prefixes[0].address))
       affected_blocks.push_back(&rule);
-    }
   }
   std::vector<const ServerMode*> affected_modes;
   for (const ServerMode& mode : modes) {

@@ -84,6 +84,24 @@ bool has_block_name(const Rule& rule, const Prefix& source, const OverrideTarget
   });
 }
 
+bool is_server_block(const Rule& rule) {
+  return is_timed_block(rule) && rule.match.source.prefixes.size() == 1 && rule.match.destination.prefixes.size() == 1;
+}
+
+bool is_address_block(const Rule& server_block) {
+  const Address& address = server_block.match.destination.prefixes[0].address;
+  return has_block_name(server_block, server_block.match.source.prefixes[0], {address, to_string(address)});
+}
+
+const Server* find_block_owner(const Rule& server_block, std::span<const Server> servers) {
+  for (const Server& server : servers) {
+    if (!server.name.empty() && has_block_name(server_block, server_block.match.source.prefixes[0],
+                                               make_server_target(server, /*is_shared=*/false)))
+      return &server;
+  }
+  return servers.size() == 1 && is_address_block(server_block) ? servers.data() : nullptr;
+}
+
 bool is_timed_block_of(const Rule& rule, const Prefix& source, const std::optional<OverrideTarget>& target) {
   if (!is_timed_block(rule) || rule.match.source != AddressMatch{{source}}) return false;
   if (!target) return true;

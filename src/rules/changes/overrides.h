@@ -48,4 +48,11 @@ bool can_drop_packets(const Rule& rule);
 /// Appends a warning about those of `rules` that miss packets because `spec` diverts a prefix on demand.
 void append_undiverted_notes(const Spec& spec, std::span<const Rule> rules, std::vector<std::string>& notes);
 
+/// Returns whether `rule` is a timed block of one source at one destination, which can belong to a server.
+bool is_server_block(const Rule& rule);
+/// Returns the one of `servers`, which are those at the destination of `server_block`, that owns it, or null.
+const Server* find_block_owner(const Rule& server_block, std::span<const Server> servers);
+/// Returns whether `server_block` was set for its whole address.
+bool is_address_block(const Rule& server_block);
+
 }  // namespace seawall::rules

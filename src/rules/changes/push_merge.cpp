@@ -1,12 +1,14 @@
 #include "rules/changes/push_merge.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "rules/changes/item_counter.h"
+#include "rules/changes/override_rollback.h"
 #include "rules/formats/codec.h"
 #include "rules/model/validation.h"
 
@@ -99,6 +101,50 @@ void merge_items(const std::vector<Item>& current, const MergeContext& context, 
   removed.append_note(fmt::format("{} removed", kind), notes);
 }
 
+/// Decides for each of `restored` that has a unique name, and has left its address, whether an edit moved or removed it
+/// last. The record of its identity cannot tell, because a push may have listed it at any other address since.
+void match_servers_by_name(std::span<const Server> current, std::span<const Server> restored, const ChangeLog& log,
+                           MergeContext& context) {
+  // An earlier release records no names, and no versions.
+  std::vector<uint64_t> unversioned_hashes = log.list_replaced_items();
+  std::erase_if(unversioned_hashes, [&](uint64_t hash) { return log.restored_versions_by_hash.contains(hash); });
+  unversioned_hashes = log.expand_identities(std::move(unversioned_hashes));
+  struct Occurrences {
+    absl::InlinedVector<const Server*, 1> current;
+    size_t restored_count = 0;
+  };
+  absl::flat_hash_map<TransferKey, Occurrences> occurrences_by_key;
+  for (const Server& server : current) occurrences_by_key[get_transfer_key(server)].current.push_back(&server);
+  for (const Server& server : restored) ++occurrences_by_key[get_transfer_key(server)].restored_count;
+  std::vector<uint64_t> edited_names;  // Of the servers that `restored` does not know, with their former names.
+  for (const Server& server : current) {
+    if (server.origin.is_edit && occurrences_by_key.at(get_transfer_key(server)).restored_count == 0)
+      edited_names.push_back(hash_server_name(server));
+  }
+  edited_names = log.expand_identities(std::move(edited_names));
+  std::vector<uint64_t>& hashes = context.replaced_hashes;
+  std::vector<uint64_t> removed_identities;
+  absl::flat_hash_set<uint64_t> restored_identities;
+  for (const Server& server : restored) {
+    const auto& [listed, restored_count] = occurrences_by_key.at(get_transfer_key(server));
+    if (server.name.empty() || restored_count > 1 || listed.size() > 1 ||
+        (!listed.empty() && listed[0]->address == server.address))
+      continue;
+    const bool is_name_removed = std::ranges::binary_search(edited_names, hash_server_name(server)) ||
+                                 std::ranges::binary_search(hashes, hash_server_name(server)) ||
+                                 std::ranges::binary_search(unversioned_hashes, hash_identity(server));
+    if (std::ranges::binary_search(hashes, hash_partial_removal(server)) ||
+        (listed.empty() ? is_name_removed : listed[0]->origin.is_edit)) {
+      removed_identities.push_back(hash_identity(server));
+    } else {
+      restored_identities.insert(hash_identity(server));
+    }
+  }
+  std::erase_if(hashes, [&](uint64_t hash) { return restored_identities.contains(hash); });
+  std::ranges::copy(removed_identities, std::back_inserter(hashes));
+  sort_unique(hashes);
+}
+
 /// Returns `servers`, with those that conflict with no server of `file` marked as edited.
 std::vector<Server> mark_unlisted_servers(std::vector<Server> servers, const Spec& file, bool is_temporary,
                                           std::vector<std::string>& notes) {
@@ -150,12 +196,11 @@ bool may_predate_unrecorded_edits(const ChangeLog& log, const Push& push) {
 
 /// Prepares a rollback to `version`, whose items are `restored_items`. An edit that an earlier rollback restored, and
 /// that is not newer than `version`, has no precedence over that version, so it counts as a file's item.
-template <typename Item>
-void prepare_rollback(uint64_t version, std::vector<Item>& current, std::vector<Item>& restored_items) {
-  for (Item& item : current) {
+void prepare_rollback(uint64_t version, std::vector<Server>& current, std::vector<Server>& restored_items) {
+  for (Server& item : current) {
     if (item.origin.restored_version != 0 && item.origin.restored_version <= version) item.origin = {};
   }
-  for (Item& item : restored_items) {
+  for (Server& item : restored_items) {
     if (item.origin.is_edit && item.origin.restored_version == 0) item.origin.restored_version = version;
   }
 }
@@ -201,8 +246,13 @@ void add_unrecorded_edit_hazard(std::string_view verb, std::span<const Server> s
       hazards);
 }
 
-Spec merge_push(Spec current, const ChangeLog& log, Spec file, const Push& push, std::vector<std::string>& notes) {
+Spec merge_push(Spec current, const ChangeLog& log, Spec file, const Push& push, ChangeResult& result) {
+  std::vector<std::string>& notes = result.notes;
   const uint64_t file_version = decode_header(push.encoded_spec).version;
+  const Spec restored =
+      push.is_rollback
+          ? Spec{.version = file_version, .servers = file.servers, .rules = file.rules, .modes = file.modes}
+          : Spec{};
   const bool may_lack_removals =
       push.is_rollback && !log.has_all_removals_after(file_version, decode_change_log(push.encoded_log, file_version));
   std::vector<uint64_t> replaced_hashes = log.list_replaced_items();
@@ -216,8 +266,6 @@ Spec merge_push(Spec current, const ChangeLog& log, Spec file, const Push& push,
         if (server.origin.is_set_by_push) server.origin = {};
       }
     }
-    prepare_rollback(file_version, current.rules, file.rules);
-    prepare_rollback(file_version, current.modes, file.modes);
   }
   MergeContext context{log.expand_identities(std::move(replaced_hashes)), push.is_rollback,
                        may_lack_removals && log.may_have_change_after(file_version, ChangeKind::kServers)};
@@ -232,6 +280,7 @@ Spec merge_push(Spec current, const ChangeLog& log, Spec file, const Push& push,
     const bool is_mark_temporary = !may_remove_servers && (push.is_rollback || is_outdated_copy(log, push));
     const std::vector<Server> servers =
         may_remove_servers ? current.servers : mark_unlisted_servers(current.servers, file, is_mark_temporary, notes);
+    if (push.is_rollback) match_servers_by_name(servers, file.servers, log, context);
     merge_items(servers, context, "Servers", file.servers, notes);
     if (is_mark_temporary) unmark_unlisted_servers(current, servers, file);
   } else if (push.server_choice == ServerChoice::kKeep) {
@@ -246,9 +295,15 @@ Spec merge_push(Spec current, const ChangeLog& log, Spec file, const Push& push,
       }
     }
   }
-  context.may_have_later_edits = may_lack_removals && log.may_have_change_after(file_version, ChangeKind::kOverride);
-  merge_items(current.rules, context, "Rules", file.rules, notes);
-  merge_items(current.modes, context, "Modes", file.modes, notes);
+  if (push.is_rollback) {
+    std::ranges::sort(file.servers, {}, &Server::get_key);
+    roll_back_overrides(current, log, restored,
+                        may_lack_removals && log.may_have_change_after(file_version, ChangeKind::kOverride), file,
+                        result);
+  } else {
+    merge_items(current.rules, context, "Rules", file.rules, notes);
+    merge_items(current.modes, context, "Modes", file.modes, notes);
+  }
   normalize_spec(file);
   try {
     validate_spec(file);

@@ -16,8 +16,9 @@ namespace seawall::rules {
 /// copies of those that an edit replaced or removed. Any other item of the file was written for this push, and applies.
 /// A rollback changes no item that an edit set last, and restores an edited item only where a push has overwritten it.
 /// An edit that a rollback restored stays only in a rollback to a version before that edit.
-/// Appends to `notes` where the result differs from the file, and what it removes.
-Spec merge_push(Spec current, const ChangeLog& log, Spec file, const Push& push, std::vector<std::string>& notes);
+/// Appends to the notes of `result` where that spec differs from the file, and what it removes. Only for a rollback,
+/// the overrides have already moved with their servers.
+Spec merge_push(Spec current, const ChangeLog& log, Spec file, const Push& push, ChangeResult& result);
 
 /// Returns whether the file or the restored version of `push` may lack edits that commit 1fad856 made.
 bool may_lack_unrecorded_edits(const ChangeLog& log, const Push& push);

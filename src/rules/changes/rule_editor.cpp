@@ -13,6 +13,7 @@
 #include "rules/changes/impact.h"
 #include "rules/changes/item_counter.h"
 #include "rules/changes/override_moves.h"
+#include "rules/changes/override_rollback.h"
 #include "rules/changes/overrides.h"
 #include "rules/changes/push_merge.h"
 #include "rules/formats/codec.h"
@@ -151,60 +152,87 @@ bool has_overwritten_edit(const Spec& current, const Spec& merged) {
          std::ranges::any_of(current.modes, [&](const ServerMode& mode) { return is_overwritten(mode, merged.modes); });
 }
 
-/// Records that an edit replaced or removed `item`. Its identity stops a rollback from restoring an older state of it.
-void record_replaced_item(const auto& item, bool is_removed, ChangeLog& log) {
-  log.add_replaced_item(hash_item(item), item.origin);
-  if (is_removed || !item.origin.is_edit) log.add_replaced_item(hash_identity(item), item.origin);
+/// Returns whether `merged` lacks the source, and so the updates, of a feed of `current`.
+bool has_replaced_feed(const Spec& current, const Spec& merged) {
+  return std::ranges::any_of(
+      current.feeds, [&](const auto& entry) { return !has_feed_source(merged, entry.first, entry.second.source); });
 }
 
-/// Records what an edit did to `server`, at whose address it leaves `successors`.
-void record_replaced_server(const Server& server, std::span<const Server> successors, ChangeLog& log) {
-  const auto successor = std::ranges::find(successors, server.name, &Server::name);
-  if (successor != successors.end() && *successor == server) return;  // Only its origin changes.
-  record_replaced_item(server, /*is_removed=*/successor == successors.end(), log);
+/// Records that the edit `version` replaced or removed `item`. Its identity stops a rollback from restoring an older
+/// state of it.
+void record_replaced_item(const auto& item, bool is_removed, uint64_t version, ChangeLog& log) {
+  log.add_replaced_item(hash_item(item), item.origin);
+  if (is_removed || !item.origin.is_edit) log.add_replaced_item(hash_identity(item), item.origin, version);
+}
+
+/// Records that the edit `version` was the last to decide on an override of `spec`, even once that no longer exists.
+void record_override_key(const Spec& spec, const auto& item, uint64_t version, ChangeLog& log) {
+  log.add_replaced_item(hash_override_key(spec, item), item.origin, version);
+}
+
+/// Records that the edit `version` removed an override of `spec`.
+void record_removed_override(const Spec& spec, const auto& item, uint64_t version, ChangeLog& log) {
+  record_replaced_item(item, /*is_removed=*/true, version, log);
+  if (hash_override_key(spec, item) != hash_identity(item)) record_override_key(spec, item, version, log);
+}
+
+/// Records what the edit `version` did to the servers of `spec`.
+void record_replaced_servers(const Spec& spec, const ServerEditPlan& plan, uint64_t version, ChangeLog& log) {
+  const std::vector<ServerRename> transfers = list_transfers(spec, plan);
+  absl::flat_hash_set<uint64_t> transferred_identities;
+  for (const ServerRename& transfer : transfers) transferred_identities.insert(transfer.former_identity);
+  std::vector<const Server*> removed_servers;
+  absl::flat_hash_set<TransferKey> absent_keys;
+  for (const Server& server : plan.replaced_servers) {
+    const std::vector<Server>& successors = plan.servers_by_address.at(server.address);
+    const auto successor = std::ranges::find(successors, server.name, &Server::name);
+    if (successor != successors.end() && *successor == server) continue;  // Only its origin changes.
+    record_replaced_item(server, /*is_removed=*/successor == successors.end(), version, log);
+    if (successor != successors.end() || server.name.empty() || transferred_identities.contains(hash_identity(server)))
+      continue;
+    removed_servers.push_back(&server);
+    absent_keys.insert(get_transfer_key(server));
+  }
+  std::vector<Server> previous_servers;
+  std::vector<Server> planned_servers;
+  for (const auto& [address, servers] : plan.servers_by_address) {
+    std::ranges::copy(find_servers(spec, address), std::back_inserter(previous_servers));
+    std::ranges::copy(servers, std::back_inserter(planned_servers));
+  }
+  log.record_renames(previous_servers, planned_servers, transfers);
+
+  for (const Server& server : planned_servers) absent_keys.erase(get_transfer_key(server));
+  for (const Server& server : std::span(spec.servers).first(absent_keys.empty() ? 0 : spec.servers.size())) {
+    if (absent_keys.contains(get_transfer_key(server)) && !plan.servers_by_address.contains(server.address))
+      absent_keys.erase(get_transfer_key(server));
+  }
+  for (const Server* server : removed_servers) {
+    log.add_replaced_item(
+        absent_keys.contains(get_transfer_key(*server)) ? hash_server_name(*server) : hash_partial_removal(*server),
+        server->origin, version);
+  }
 }
 
 template <typename Item>
-void record_item_moves(const ItemMoves<Item>& moves, ChangeLog& log) {
+void record_item_moves(const ItemMoves<Item>& moves, uint64_t version, ChangeLog& log) {
   absl::flat_hash_set<uint64_t> added_identities;
   for (const Item& item : moves.added) added_identities.insert(hash_identity(item));
   for (const std::vector<Item>* items : {&moves.ended, &moves.outdated}) {
-    for (const Item& item : *items) record_replaced_item(item, !added_identities.contains(hash_identity(item)), log);
+    for (const Item& item : *items)
+      record_replaced_item(item, !added_identities.contains(hash_identity(item)), version, log);
   }
 }
 
-void record_moves(const OverrideMoves& moves, ChangeLog& log) {
-  record_item_moves(moves.blocks, log);
-  record_item_moves(moves.modes, log);
-}
-
-ServerEditPlan compare_servers(const Spec& previous, const Spec& merged) {
-  ServerEditPlan plan;
-  for (const auto& [spec, other] : {std::pair{&previous, &merged}, {&merged, &previous}}) {
-    for (const Server& server : list_missing_servers(spec->servers, *other)) {
-      const std::span<const Server> servers = find_servers(merged, server.address);
-      plan.servers_by_address.try_emplace(server.address, servers.begin(), servers.end());
+/// Makes the `moves` of the overrides of `spec` a part of the edit `version`, which no rollback undoes.
+template <typename Item>
+void record_edited_moves(const Spec& spec, ItemMoves<Item>& moves, uint64_t version, ChangeLog& log) {
+  record_item_moves(moves, version, log);
+  for (const std::vector<Item>* items : {&moves.ended, &moves.outdated}) {
+    for (const Item& item : *items) {
+      if (hash_override_key(spec, item) != hash_identity(item)) record_override_key(spec, item, version, log);
     }
   }
-  return plan;
-}
-
-/// Returns the moves of the overrides that a rollback to `restored` adds, where it does not restore their servers.
-OverrideMoves plan_restored_moves(const Spec& current, const Spec& restored, const Spec& merged) {
-  ServerEditPlan plan = compare_servers(restored, merged);
-  for (const auto& [address, servers] : plan.servers_by_address) {
-    for (const Server& server : find_servers(restored, address)) {
-      if (std::ranges::count(servers, server.name, &Server::name) == 0) plan.removed_keys.emplace(address, server.name);
-    }
-  }
-  const auto select_added = [](auto items, const auto& current_items) {
-    std::erase_if(items, [&](const auto& item) {
-      return !item.origin.is_edit || std::ranges::find(current_items, item) != current_items.end();
-    });
-    return items;
-  };
-  return plan_override_moves(restored, plan, select_added(merged.rules, current.rules),
-                             select_added(merged.modes, current.modes));
+  for (Item& item : moves.added) item.origin.restored_version = version;
 }
 
 /// Returns the moves of the overrides that a push keeps. A mode that only files have set, or that this push sets, is
@@ -221,26 +249,21 @@ void append_texts(const std::vector<std::string>& texts, std::vector<std::string
   destination.insert(destination.end(), texts.begin(), texts.end());
 }
 
-void record_planned_renames(const Spec& current, const ServerEditPlan& plan, ChangeLog& log) {
-  std::vector<Server> previous_servers;
-  std::vector<Server> planned_servers;
-  for (const auto& [address, servers] : plan.servers_by_address) {
-    std::ranges::copy(find_servers(current, address), std::back_inserter(previous_servers));
-    std::ranges::copy(servers, std::back_inserter(planned_servers));
-  }
-  log.record_renames(previous_servers, planned_servers);
-}
-
-/// Returns both hashes of each item of `current` that `merged` lacks.
+/// Returns all hashes of each item of `current` that `merged` lacks.
 std::vector<uint64_t> hash_displaced_items(const Spec& current, const Spec& merged) {
   std::vector<uint64_t> hashes;
   const auto add_item = [&](const auto& item) { hashes.insert(hashes.end(), {hash_item(item), hash_identity(item)}); };
   const auto add_missing_items = [&](const auto& items, const auto& candidates) {
     for (const auto& item : items) {
-      if (std::ranges::find(candidates, item) == candidates.end()) add_item(item);
+      if (std::ranges::find(candidates, item) != candidates.end()) continue;
+      add_item(item);
+      hashes.push_back(hash_override_key(current, item));
     }
   };
-  for (const Server& server : list_missing_servers(current.servers, merged)) add_item(server);
+  for (const Server& server : list_missing_servers(current.servers, merged)) {
+    add_item(server);
+    hashes.insert(hashes.end(), {hash_server_name(server), hash_partial_removal(server)});
+  }
   add_missing_items(current.rules, merged.rules);
   add_missing_items(current.modes, merged.modes);
   return hashes;
@@ -397,16 +420,11 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
   keep_feed_prefixes(spec_, file);
   keep_customers(spec_, file, attempt.result.notes);
   const std::vector<Server> unlisted_servers = list_missing_servers(file.servers, spec_);
-  const Spec file_items{
-      .servers = push.is_rollback ? file.servers : std::vector<Server>(), .rules = file.rules, .modes = file.modes};
-  Spec merged = merge_push(spec_, log_, std::move(file), push, attempt.result.notes);
+  const Spec file_items{.rules = file.rules, .modes = file.modes};
+  Spec merged = merge_push(spec_, log_, std::move(file), push, attempt.result);
   require_same_customer_servers(spec_, merged);
   append_undiverted_notes(merged, file_items.rules, attempt.result.notes);
-  OverrideMoves restored_moves;
-  if (push.is_rollback) restored_moves = plan_restored_moves(spec_, file_items, merged);
-  restored_moves.apply_to(merged);
-  append_texts(restored_moves.notes, attempt.result.notes);
-  OverrideMoves moves = plan_push_moves(spec_, merged);
+  OverrideMoves moves = push.is_rollback ? OverrideMoves{} : plan_push_moves(spec_, merged);
   moves.apply_to(merged);
   append_texts(moves.notes, attempt.result.notes);
   const bool is_stale = !push.is_rollback && file_version <= log_.policy_version;
@@ -429,8 +447,7 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
     validate_rule_overlap(merged);
   }
   if (const auto feature = find_unreadable_feature(merged, format_max_)) require_format(format_max_ + 1, *feature);
-  attempt.result.hazards = find_hazards(spec_, merged);
-  append_texts(restored_moves.hazards, attempt.result.hazards);
+  append_texts(find_hazards(spec_, merged), attempt.result.hazards);
   append_texts(moves.hazards, attempt.result.hazards);
   if (may_undo_unrecorded_edits(log_, push)) {
     add_unrecorded_edit_hazard("overwrite", list_missing_servers(spec_.servers, merged), attempt.result.hazards);
@@ -438,7 +455,8 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
   attempt.require_confirmation();
   require_current_check(attempt, hash_push_dependencies(spec_, merged));
 
-  const bool undoes_edit = has_overwritten_edit(spec_, merged) || has_restored_item(spec_, merged, log_);
+  const bool undoes_edit =
+      has_overwritten_edit(spec_, merged) || has_restored_item(spec_, merged, log_) || has_replaced_feed(spec_, merged);
   // The edits that the restored version had recorded are in effect again.
   const std::vector<uint64_t> restored_hashes = log_.expand_identities(restored_log.list_replaced_items());
   std::vector<uint64_t> displaced_hashes = hash_displaced_items(spec_, merged);
@@ -461,7 +479,8 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
   std::erase_if(moves.blocks.ended, [&](const Rule& rule) { return std::ranges::count(file_items.rules, rule) == 0; });
   std::erase_if(moves.modes.ended,
                 [&](const ServerMode& mode) { return std::ranges::count(file_items.modes, mode) == 0; });
-  record_moves(moves, log_);
+  record_item_moves(moves.blocks, /*version=*/1, log_);  // They are no edits, so every rollback ignores them.
+  record_item_moves(moves.modes, /*version=*/1, log_);
   update_unknown_origins(push, restored_log, log_);
   ChangeRecord& record = attempt.record;
   const std::vector<Change> changes = diff_specs(spec_, merged);
@@ -488,7 +507,7 @@ void RuleEditor::apply_operation(const ServerEdit& edit, Attempt& attempt) {
   if (customer_plan.tenant_change_count > 0) require_format(4, "tenants");
   if (auto hazard = find_removal_hazard(plan.removed_count, spec_.servers.size())) attempt.result.hazards = {*hazard};
   append_texts(customer_plan.hazards, attempt.result.hazards);
-  const OverrideMoves moves = plan_override_moves(spec_, plan, spec_.rules, spec_.modes);
+  OverrideMoves moves = plan_override_moves(spec_, plan, spec_.rules, spec_.modes);
   if (!moves.blocks.added.empty()) {
     Spec moved{.lists = spec_.lists, .rules = spec_.rules};
     moves.apply_to(moved);
@@ -518,11 +537,9 @@ void RuleEditor::apply_operation(const ServerEdit& edit, Attempt& attempt) {
                                ? "changed the tenant of " + summarize_customers(customer_plan)
                                : summarize_plan(plan, needs_session_check(attempt.request.operation, spec_));
   if (is_large_share(plan.replaced_servers.size(), spec_.servers.size())) log_.bulk_version = attempt.record.version;
-  for (const Server& server : plan.replaced_servers) {
-    record_replaced_server(server, plan.servers_by_address.at(server.address), log_);
-  }
-  record_planned_renames(spec_, plan, log_);
-  record_moves(moves, log_);
+  record_replaced_servers(spec_, plan, attempt.record.version, log_);
+  record_edited_moves(spec_, moves.blocks, attempt.record.version, log_);
+  record_edited_moves(spec_, moves.modes, attempt.record.version, log_);
   moves.apply_to(spec_);
   apply_server_plan(spec_, std::move(plan));
   customer_plan.apply_to(spec_);
@@ -537,14 +554,16 @@ void RuleEditor::apply_operation(const Block& block, Attempt& attempt, uint16_t 
   std::vector<Rule> rules = make_block_rules(block.source, target, source_port);
   for (Rule& rule : rules) {
     rule.expiry_time = expiry_time;
+    rule.origin.restored_version = attempt.record.version;
     ItemValidator(spec_).validate_rule(rule);
     if (auto hazard = find_rule_hazard(spec_, rule)) attempt.result.hazards.push_back(*hazard);
   }
   attempt.require_confirmation();
   require_current_check(attempt, target ? hash_servers(find_servers(spec_, target->address)) : 0);
   put_timed_blocks(rules);
+  record_override_key(spec_, rules[0], attempt.record.version, log_);
   // The name and the address of an unshared server give the same block under two rule names.
-  remove_rules([&](const Rule& rule) {
+  remove_rules(attempt, [&](const Rule& rule) {
     return is_timed_block(rule) && rule.origin.is_edit && rule.name != rules[0].name && rule.match == rules[0].match;
   });
   attempt.record.kind = ChangeKind::kOverride;
@@ -593,7 +612,7 @@ void RuleEditor::validate_blocks(const Spec& spec) const {
 void RuleEditor::apply_operation(const Unblock& unblock, Attempt& attempt) {
   const std::optional<OverrideTarget> target = find_override_target(spec_, unblock.server);
   const std::optional<std::string> names =
-      remove_rules([&](const Rule& rule) { return is_timed_block_of(rule, unblock.source, target); });
+      remove_rules(attempt, [&](const Rule& rule) { return is_timed_block_of(rule, unblock.source, target); });
   if (!names) {
     throw Error("no timed block has exactly the source {}{}; see `seawall rules blocks`", to_string(unblock.source),
                 target ? " and the server " + target->description : "");
@@ -617,22 +636,28 @@ void RuleEditor::apply_operation(const SetMode& setting, Attempt& attempt) {
   }
   auto position = std::ranges::lower_bound(spec_.modes, target->address, {}, &ServerMode::address);
   const bool is_listed = position != spec_.modes.end() && position->address == target->address;
-  const bool is_edit_last = is_listed && position->origin.is_edit && position->origin.restored_version == 0;
+  // A rollback may have restored an older edit.
+  const bool is_edit_last =
+      is_listed && position->origin.is_edit &&
+      (position->origin.restored_version == 0 || position->origin.restored_version > log_.policy_version);
   if (is_listed ? position->mode == setting.mode && is_edit_last : !setting.mode) return;
   if (is_listed) {
-    record_replaced_item(*position, /*is_removed=*/!setting.mode, log_);
+    setting.mode ? record_replaced_item(*position, /*is_removed=*/false, attempt.record.version, log_)
+                 : record_removed_override(spec_, *position, attempt.record.version, log_);
     position = spec_.modes.erase(position);
   } else if (spec_.modes.size() == kNamedItemCountMax) {
     throw Error("{} servers have a mode of their own, which is the limit; change their prefix", kNamedItemCountMax);
   }
-  if (setting.mode) spec_.modes.insert(position, {target->address, *setting.mode, {.is_edit = true}});
+  if (setting.mode)
+    spec_.modes.insert(position,
+                       {target->address, *setting.mode, {.is_edit = true, .restored_version = attempt.record.version}});
   attempt.record.kind = ChangeKind::kOverride;
   attempt.record.summary = fmt::format("set the mode of {} to {}", to_string(target->address),
                                        setting.mode ? format_enum(*setting.mode, kModeNames) : "that of its prefix");
 }
 
 void RuleEditor::apply_operation(const RemoveExpiredRules& /*operation*/, Attempt& attempt) {
-  const auto names = remove_rules([&](const Rule& rule) { return has_expired(rule, attempt.record.time); });
+  const auto names = remove_rules(attempt, [&](const Rule& rule) { return has_expired(rule, attempt.record.time); });
   attempt.record.kind = ChangeKind::kOverride;
   if (names) attempt.record.summary = kExpirySummaryPrefix + *names;
   const CustomerPlan plan = plan_customer_expiry(spec_, attempt.record.version, attempt.record.time);
@@ -714,12 +739,19 @@ void RuleEditor::apply_operation(const FeedUpdate& update, Attempt& attempt) {
   spec_ = std::move(updated);
 }
 
-std::optional<std::string> RuleEditor::remove_rules(const std::function<bool(const Rule&)>& is_removed) {
+std::optional<std::string> RuleEditor::remove_rules(const Attempt& attempt,
+                                                    const std::function<bool(const Rule&)>& is_removed) {
   std::vector<std::string> names;
   for (const Rule& rule : spec_.rules) {
     if (!is_removed(rule)) continue;
     names.push_back(rule.name);
-    record_replaced_item(rule, /*is_removed=*/true, log_);
+    if (!has_expired(rule, attempt.record.time)) {
+      record_removed_override(spec_, rule, attempt.record.version, log_);
+    } else if (rule.origin.is_edit) {  // An expiry is no edit, but completes the one that set the end.
+      record_override_key(spec_, rule, rule.origin.restored_version, log_);
+      if (hash_override_key(spec_, rule) != hash_identity(rule))
+        log_.add_replaced_item(hash_identity(rule), rule.origin, rule.origin.restored_version);
+    }
   }
   std::erase_if(spec_.rules, is_removed);
   return names.empty() ? std::nullopt : std::optional(summarize_phrases(names, names.size()));

@@ -70,7 +70,7 @@ class RuleEditor {
   /// Throws an Error if the cluster could not run the block rules of `spec`.
   void validate_blocks(const Spec& spec) const;
   /// Removes the rules for which `is_removed` holds, and returns a summary of their names.
-  std::optional<std::string> remove_rules(const std::function<bool(const Rule&)>& is_removed);
+  std::optional<std::string> remove_rules(const Attempt& attempt, const std::function<bool(const Rule&)>& is_removed);
 
   Spec spec_;
   ChangeLog log_;

@@ -90,7 +90,7 @@ struct RateLimit {
 struct Origin {
   bool is_edit = false;
   bool is_set_by_push = false;  ///< Only `--servers keep` has set `is_edit`, so a rollback may clear it.
-  /// If a rollback restored the edit, a version that had it before a push overwrote it. Otherwise 0.
+  /// A version that had the edit, or 0. An edit sets it for a block or a mode, and a rollback for a restored server.
   uint64_t restored_version = 0;
 
   bool operator==(const Origin& /*other*/) const { return true; }
