@@ -188,8 +188,10 @@ RequestResult DrainController::request_approval(const Attempt& attempt, bool is_
 }
 
 std::future<RequestResult> DrainController::start_drain(const Attempt& attempt, bool is_forced) {
-  const bool is_stop = attempt.purpose == DrainPurpose::kStop && state_.drain_override != DrainOverride::kQuorum;
-  const auto start = is_stop ? &Replica::start_stop : &Replica::start_drain;
+  auto start = attempt.purpose == DrainPurpose::kRemoval ? &Replica::start_removal : &Replica::start_stop;
+  if (attempt.purpose == DrainPurpose::kKeepRunning || state_.drain_override == DrainOverride::kQuorum) {
+    start = &Replica::start_drain;
+  }
   return host_.submit_request([start, is_forced](Replica& replica, RequestId request, Instant now) {
     (replica.*start)(request, is_forced, now);
   });

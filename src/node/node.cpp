@@ -88,6 +88,11 @@ std::vector<uint64_t> list_router_ids(const ClusterConfig& cluster) {
   return ids;
 }
 
+/// A router that has no BFD with trackers may still send them its mirror.
+bool receives_tunnel_packets(const ClusterConfig& cluster, const NodeConfig& node) {
+  return !node.is_routed() && std::ranges::count(cluster.routers, node.site, &RouterConfig::site) != 0;
+}
+
 replication::Routing read_routing(const BfdTransport& bfd, const NodeState& state, uint16_t link_mtu) {
   const BfdEndpointState ready = bfd.get_state(kReadyEndpointIndex);
   const BfdEndpointState usable = bfd.get_state(kUsableEndpointIndex);
@@ -169,10 +174,14 @@ void Node::start_parts() {
                .on_event = [this](const replication::Event& event) { plane_->on_event(event); },
                .read_routing =
                    [this, router_ids = list_router_ids(state_.get_cluster()),
+                    has_tunnel = receives_tunnel_packets(state_.get_cluster(), state_.get_node()),
                     fixed_trackers = list_fixed_mirror_trackers(state_.get_cluster(), std::nullopt),
                     fixed_trackers_with_gre = list_fixed_mirror_trackers(state_.get_cluster(), state_.get_node().id)] {
                      replication::Routing routing = read_routing(bfd_, state_, input_monitor_.get_link_mtu());
-                     if (state_.get_node().is_routed()) routing.link_mtu = 0;  // It needs no room for a tunnel.
+                     if (!has_tunnel) routing.link_mtu = 0;
+                     if (has_tunnel && input_monitor_.is_link_mtu_insufficient())
+                       routing.is_link_mtu_insufficient = true;
+                     if (state_.is_bypassed()) routing.is_bypassed = true;
                      if (const auto retired = drain_controller_.get_retired_routers(); retired != 0)
                        routing.retired_routers = retired;
                      if (const auto routers = router_probe_.get_answering_routers(); routers != 0)

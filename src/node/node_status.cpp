@@ -55,6 +55,7 @@ NodeStatus parse_node_status(const json& status) {
   read_field("is_stop_pending", node.is_stop_pending);
   read_field("has_quorum", node.has_quorum);
   read_field("has_stalled_worker", node.has_stalled_worker);
+  read_field("is_bypassed", node.is_bypassed);
   read_field("router_count", node.router_count);
   read_field("connected_router_count", node.connected_router_count);
   read_field("log_index", node.log_index);

@@ -38,6 +38,7 @@ struct NodeStatus {
   bool is_stop_pending = false;
   bool has_quorum = false;
   bool has_stalled_worker = false;
+  bool is_bypassed = false;
   size_t router_count = 0;
   size_t connected_router_count = 0;
   uint64_t log_index = 0;

@@ -5,8 +5,10 @@
 namespace seawall {
 namespace {
 
-/// Without a primary no node is ready, so a degraded one replaces another that it is not behind.
+/// Without a primary no node is ready, so a degraded one replaces another that it is not behind. A bypassed filter
+/// forwards every packet, so only another bypassed one is equivalent to it.
 bool is_equivalent(const NodeStatus& other, const NodeStatus& self) {
+  if (self.is_bypassed) return other.is_bypassed && other.is_in_service();
   return !self.is_voter && other.state == ServiceState::kDegraded && other.is_verified &&
          other.log_index >= self.log_index && other.session_count >= self.session_count &&
          other.rule_version >= self.rule_version;

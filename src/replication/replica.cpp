@@ -184,12 +184,17 @@ void Replica::force_recovery(RequestId request, Instant now) {
 
 void Replica::start_drain(RequestId request, bool is_forced, Instant now) {
   parts_->advance_to(now);
-  parts_->drain.start(request, is_forced, /*is_stop=*/false);
+  parts_->drain.start(request, is_forced, DrainPurpose::kKeepRunning);
 }
 
 void Replica::start_stop(RequestId request, bool is_forced, Instant now) {
   parts_->advance_to(now);
-  parts_->drain.start(request, is_forced, /*is_stop=*/true);
+  parts_->drain.start(request, is_forced, DrainPurpose::kStop);
+}
+
+void Replica::start_removal(RequestId request, bool is_forced, Instant now) {
+  parts_->advance_to(now);
+  parts_->drain.start(request, is_forced, DrainPurpose::kRemoval);
 }
 
 void Replica::announce_shutdown(RequestId request, Instant now) {

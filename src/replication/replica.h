@@ -96,6 +96,8 @@ class Replica {
   /// Step 1 of a graceful stop. It is refused if the stop would break the quorum or remove the last filter, unless
   /// `is_forced`. On success the lease is `down`, and a primary has handed over.
   void start_stop(RequestId request, bool is_forced, Instant now);
+  /// The same for a node that will be removed from the roster.
+  void start_removal(RequestId request, bool is_forced, Instant now);
   /// The same for a process that keeps running, and so still counts for the insert quorum.
   void start_drain(RequestId request, bool is_forced, Instant now);
   /// Precedes start_shutdown. If other filters may have withdrawn for this one's extra sessions, it keeps serving and

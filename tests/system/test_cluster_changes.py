@@ -155,3 +155,27 @@ def test_a_forced_recovery_starts_two_voters_without_the_filters(cluster: LocalC
     cluster.run("cluster", "recover")
     wait_until(lambda: all(cluster.get_nodes()[name]["state"] == "ready" for name in names))
     assert cluster.get_nodes()["tracker-1"]["session_count"] == 1
+
+
+def test_a_filter_that_the_quorum_needs_is_neither_replaced_nor_removed(
+    create_cluster: Callable[..., LocalCluster],
+) -> None:
+    cluster = create_cluster("--filters", 3)
+    cluster.start_nodes(*cluster.get_nodes())
+    cluster.wait_until_ready()
+    roster = list_roster(cluster)
+    cluster.stop_nodes("tracker-3", "filter-3")
+    wait_until(lambda: [node["state"] for node in cluster.get_nodes().values()].count("ready") == 4)
+    for command in ("replace", "remove"):
+        assert "too few to change the rules" in cluster.run("cluster", command, "filter-2", expected_exit_code=1).stderr
+    assert list_roster(cluster) == roster
+    cluster.run("rules", "block", "203.0.113.9", "--for", "1m")
+
+
+def test_the_last_bypassed_filter_without_a_table_refuses_a_drain(create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster()
+    cluster.start_nodes("filter-1")
+    wait_until(lambda: cluster.get_nodes()["filter-1"]["state"] == "down")
+    cluster.run("bypass", "on", "--name", "filter-1")
+    cluster.run("drain", "filter-1", expected_exit_code=1)
+    assert cluster.get_nodes()["filter-1"]["state"] == "degraded"

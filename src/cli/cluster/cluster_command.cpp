@@ -107,7 +107,7 @@ class ClusterEditor {
     if (const auto survivors = find_survivors_without_quorum()) {
       write_file(text, [&] { announce_address(node, *survivors); });
     } else {
-      retire_node(text, [&] { put_node(node); });
+      retire_node(text, DrainPurpose::kStop, [&] { put_node(node); });
     }
     print_start_instructions(node, "Replaced");
   }
@@ -115,7 +115,7 @@ class ClusterEditor {
   void remove_node() const {
     const std::string text = prepare_file(std::nullopt);
     if (const auto node = find_node(roster_, options_.name)) {
-      retire_node(text, [&] {
+      retire_node(text, DrainPurpose::kRemoval, [&] {
         const ProgressDisplay progress(kRosterActivity);
         client_.send_request({.method = "DELETE",
                               .path = kNodesPath,
@@ -267,13 +267,13 @@ class ClusterEditor {
   }
 
   /// Runs `change_roster` while the node's process, if there is one, is drained, and then stops that process.
-  void retire_node(const std::string& text, const std::function<void()>& change_roster) const {
+  void retire_node(const std::string& text, DrainPurpose purpose, const std::function<void()>& change_roster) const {
     const auto current = find_node(roster_, options_.name);
     if (!current) throw Error("{} is not in the cluster; use `seawall cluster add`", options_.name);
     const NodeControl control(*current, secrets_);
     const auto status = control.find_status();
     defer_interruptions();
-    if (status) control.drain_node(DrainOverride::kNone, /*is_leaving=*/true);
+    if (status) control.drain_node(DrainOverride::kNone, /*is_leaving=*/true, purpose);
     try {
       write_file(text, change_roster);
     } catch (const Error&) {

@@ -33,7 +33,8 @@ void NodeControl::drain_node(DrainOverride drain_override, bool is_leaving, Drai
   const ProgressDisplay progress("draining " + client_.get_node_name());
   const nlohmann::json options{{"force", drain_override == DrainOverride::kAll},
                                {"ignore_insert_quorum", drain_override == DrainOverride::kQuorum},
-                               {"before_stop", purpose == DrainPurpose::kStop},
+                               {"before_stop", purpose != DrainPurpose::kKeepRunning},
+                               {"before_removal", purpose == DrainPurpose::kRemoval},
                                {"leave", is_leaving}};
   client_.post_json("/v1/drain", options, kControlRequestTimeout);
 }

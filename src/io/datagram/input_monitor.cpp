@@ -12,6 +12,10 @@ namespace {
 constexpr unsigned kIpv4TunnelMtu = 1550;
 constexpr unsigned kIpv6TunnelMtu = 1570;
 
+unsigned get_tunnel_mtu(const Address& packet_address) {
+  return packet_address.is_ipv4() ? kIpv4TunnelMtu : kIpv6TunnelMtu;
+}
+
 /// Returns true also if a lack of resources prevents the check.
 bool is_local_address(const Address& address) {
   const auto local = SocketAddress::from_endpoint({address});
@@ -30,10 +34,8 @@ InputMonitor::InputMonitor(const Address& packet_address, const Address& link_ad
 }
 
 void InputMonitor::check_input() {
-  if (!link_address_.is_loopback()) {
-    link_mtu_ =
-        std::min(read_interface_mtu(link_address_), packet_address_.is_ipv4() ? kIpv4TunnelMtu : kIpv6TunnelMtu);
-  }
+  if (!link_address_.is_loopback())
+    link_mtu_ = std::min(read_interface_mtu(link_address_), get_tunnel_mtu(packet_address_));
   const bool has_address = is_local_address(packet_address_);
   if (has_address_.exchange(has_address) == has_address) return;
   if (has_address) {
@@ -41,6 +43,11 @@ void InputMonitor::check_input() {
   } else {
     spdlog::error("withdrawing from the routers: {}", describe_failure());
   }
+}
+
+bool InputMonitor::is_link_mtu_insufficient() const {
+  const unsigned mtu = link_mtu_;
+  return mtu != 0 && mtu < get_tunnel_mtu(packet_address_);
 }
 
 std::string InputMonitor::describe_failure() const {

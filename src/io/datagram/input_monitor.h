@@ -22,6 +22,8 @@ class InputMonitor {
   std::string describe_failure() const;
   /// Returns the link's MTU, up to what an encapsulated packet of 1,500 bytes needs. Zero if unknown, or on loopback.
   uint16_t get_link_mtu() const { return link_mtu_; }
+  /// Returns true if that MTU is known, and too low for such a packet.
+  bool is_link_mtu_insufficient() const;
 
  private:
   Address packet_address_;

@@ -11,14 +11,15 @@
 namespace seawall {
 namespace {
 
-void drain_node(Node& node, const HttpRequest& request) {
+void drain_node(Node& node, const HttpRequest& request, DrainPurpose purpose) {
   request.refuse_unknown_parameters({});
   const nlohmann::json options = request.body.empty() ? nlohmann::json::object() : request.parse_json();
   const bool is_leaving = options.value("leave", false);
   DrainOverride drain_override = DrainOverride::kNone;
   if (options.value("ignore_insert_quorum", false)) drain_override = DrainOverride::kQuorum;
   if (options.value("force", false)) drain_override = DrainOverride::kAll;
-  const DrainPurpose purpose = options.value("before_stop", false) ? DrainPurpose::kStop : DrainPurpose::kKeepRunning;
+  if (options.value("before_stop", false)) purpose = DrainPurpose::kStop;
+  if (options.value("before_removal", false)) purpose = DrainPurpose::kRemoval;
   require_success(node.get_drain_controller().drain_node(drain_override, purpose));
   if (is_leaving) node.get_drain_controller().prepare_removal();
 }
@@ -27,7 +28,7 @@ void drain_node(Node& node, const HttpRequest& request) {
 
 void add_lifecycle_endpoints(Node& node) {
   node.add_route("POST", "/v1/drain", Scope::kAdmin, [&node](const HttpRequest& request, HttpResponse& response) {
-    drain_node(node, request);
+    drain_node(node, request, DrainPurpose::kKeepRunning);
     response.send_json(node.get_status());
   });
   node.add_route("POST", "/v1/resume", Scope::kAdmin, [&node](const HttpRequest& /*request*/, HttpResponse& response) {
@@ -36,7 +37,7 @@ void add_lifecycle_endpoints(Node& node) {
     response.send_json(node.get_status());
   });
   node.add_route("POST", "/v1/stop", Scope::kAdmin, [&node](const HttpRequest& request, HttpResponse& response) {
-    drain_node(node, request);
+    drain_node(node, request, DrainPurpose::kStop);
     response.send_json(node.get_status());
     kill(getpid(), SIGTERM);
   });

@@ -25,7 +25,7 @@ std::string_view to_string(UnreadyStep step) {
                                      "the MTU toward the routers is below the voters'; raise it to 1600",
                                      "lost repeatedly while the table is nearly full; it joins after a probation of 5 "
                                      "s, doubled for each further loss",
-                                     "could not keep up with its packets while the other filters could; it returns "
+                                     "could not keep up with its packets while the others could; it returns "
                                      "after a backoff of 0.5 to 32 s",
                                      "the routers lost it repeatedly; it returns after a backoff of up to 32 s"};
   return kTexts.at(static_cast<size_t>(step));
@@ -86,13 +86,15 @@ void HealthMonitor::update_health() {
   update_join_request();
 
   const Instant rule_deadline = compute_rule_deadline(was_ready);
+  const bool was_waiting = unready_step_ == UnreadyStep::kWaitingForFilters || is_swapping_during_wait_;
   unready_step_ = find_unready_step();
   if (unready_step_ == UnreadyStep::kNone && clock_.get_now() >= rule_deadline) {
     unready_step_ = UnreadyStep::kActivatingRules;
   }
   const bool is_eligible = unready_step_ == UnreadyStep::kNone;
+  is_swapping_during_wait_ = was_waiting && unready_step_ == UnreadyStep::kActivatingRules;
   if (std::exchange(local_.summary.is_eligible, is_eligible) != is_eligible) {
-    eligible_since_ = clock_.get_now();
+    if (!was_waiting) eligible_since_ = clock_.get_now();
     outbox_.request_poll();
   }
   if (local_.summary.is_eligible && !was_ready && must_wait_for_other_filters()) {
@@ -150,7 +152,7 @@ UnreadyStep HealthMonitor::find_unready_step() const {
 }
 
 bool HealthMonitor::has_low_link_mtu() const {
-  if (local_.routing.link_mtu == 0) return false;
+  if (!local_.routing.is_link_mtu_insufficient) return false;
   int vote_balance = 0;
   for (const NodeId voter : peers_.get_voters()) {
     if (voter == peers_.get_local_id()) continue;

@@ -108,6 +108,8 @@ class HealthMonitor {
   bool has_served_ = false;
   bool is_worker_stalled_ = false;
   Instant eligible_since_ = kNever;
+  /// A filter that waits for the others has no grace period for a swap of the rules, which does not restart its wait.
+  bool is_swapping_during_wait_ = false;
   Instant rules_outdated_since_ = kNever;
   UnreadyStep unready_step_ = UnreadyStep::kStarting;
 };

@@ -343,6 +343,8 @@ struct Drain {
   NodeId node = 0;
   /// The process will then exit, and count for no quorum.
   std::optional<bool> is_stop;
+  /// With `is_stop`: the node will also leave the roster, which makes the quorums smaller.
+  Version4Field<bool> is_removal;
 };
 
 /// The primary fetches the edit from the sender, as it would a rule set of version 0.

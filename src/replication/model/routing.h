@@ -27,12 +27,16 @@ struct Routing {
   std::optional<RouterSet> retired_routers;
   /// Identifies the router of each bit, because the nodes' cluster files may differ.
   std::vector<uint64_t> router_ids;
-  /// Of the interface toward the routers, up to what tunnel packets need. Zero if unknown.
+  /// Of the interface toward the routers, up to what tunnel packets need. Zero if unknown, or without a tunnel.
   uint16_t link_mtu = 0;
   /// While Lease::is_displaced: the routers that have just forwarded this filter's query to another filter in use.
   Version3Field<RouterSet> routers_with_other_filter;
   /// The trackers with a mirror that no BFD session moves to another one, such as a tap. Absent if it would be empty.
   Version4Field<NodeSet> fixed_mirror_trackers;
+  /// The filter forwards every packet, so routers use it whatever the state of its table. Absent if false.
+  Version4Field<bool> is_bypassed;
+  /// `link_mtu` is below what this node's tunnel packets need. Absent if false.
+  Version4Field<bool> is_link_mtu_insufficient;
 
   [[nodiscard]] bool is_ready_at_every_router() const { return listed_routers != 0 && ready_routers == listed_routers; }
   bool operator==(const Routing&) const = default;

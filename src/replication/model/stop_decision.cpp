@@ -44,6 +44,10 @@ std::optional<StopRefusal> check_stop(const LeavingNode& node, std::span<const R
                                             : "fewer than two ready trackers"));
     }
   }
+  if (node.leaves_roster) {
+    roster_counts.voter_count -= node.kind == NodeKind::kVoter ? 1 : 0;
+    roster_counts.filter_count -= is_filter ? 1 : 0;
+  }
   if (!node.leaves_quorum || node.kind == NodeKind::kNonVotingTracker ||
       Quorums(roster_counts).is_activation_quorum(quorum_nodes)) {
     return std::nullopt;

@@ -10,6 +10,9 @@
 
 namespace seawall::replication {
 
+/// What follows a node's withdrawal from the routers. A drain is checked as that will be.
+enum class DrainPurpose : uint8_t { kKeepRunning, kStop, kRemoval };
+
 /// The node that asks to drain or to stop.
 struct LeavingNode {
   std::string name;
@@ -18,6 +21,8 @@ struct LeavingNode {
   bool needs_replacement = true;
   /// False if the process keeps running, or has never counted for a quorum.
   bool leaves_quorum = true;
+  /// The quorum is then that of the roster without the node.
+  bool leaves_roster = false;
   /// The routers that use the node.
   RouterSet routers = 0;
   /// The cluster has several sites, which share the mirror's load, so one tracker may receive that of a router.

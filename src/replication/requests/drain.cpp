@@ -14,14 +14,17 @@ Drain::Drain(Core& core, RequestClient& client)
       outbox_(core.outbox),
       client_(client) {}
 
-void Drain::start(RequestId request, bool is_forced, bool is_stop) {
+void Drain::start(RequestId request, bool is_forced, DrainPurpose purpose) {
+  const bool is_stop = purpose != DrainPurpose::kKeepRunning;
   // A node that routers have never used and that has no vote is missed by nobody.
-  const bool is_unused = !store_.was_verified() && !view_.can_acknowledge();
+  const bool is_unused = !store_.was_verified() && !view_.can_acknowledge() && !local_.routing.is_bypassed;
   if (is_forced || is_unused || !peers_.is_listed(peers_.get_local_id())) {
     set_stopping(is_stop);
     return begin_draining(request);
   }
-  client_.start(request::Drain{peers_.get_local_id(), is_stop}, kDrainRequestTimeout,
+  request::Drain operation{peers_.get_local_id(), is_stop};
+  if (purpose == DrainPurpose::kRemoval) operation.is_removal = true;
+  client_.start(operation, kDrainRequestTimeout,
                 [this, request, is_stop, cancel_count = cancel_count_](const RequestResult& result) {
                   if (result.outcome == RequestOutcome::kRefused) set_stopping(false);
                   if (result.outcome != RequestOutcome::kSucceeded) {

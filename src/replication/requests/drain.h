@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "replication/core/core.h"
+#include "replication/model/stop_decision.h"
 #include "replication/requests/replacement_monitor.h"
 #include "replication/requests/request_client.h"
 
@@ -18,7 +19,7 @@ class Drain {
  public:
   Drain(Core& core, RequestClient& client);
 
-  void start(RequestId request, bool is_forced, bool is_stop);
+  void start(RequestId request, bool is_forced, DrainPurpose purpose);
   void announce_shutdown(RequestId request);
   void start_shutdown(RequestId request);
   void finish(RequestId request);

@@ -68,8 +68,9 @@ std::optional<RequestResult> RequestServer::evaluate(Job& job, std::vector<Recor
   Roster roster = store_.get_state().roster;
   const auto* put = std::get_if<request::PutNode>(&operation);
   std::optional<std::string> refusal =
-      put != nullptr ? put_in_roster(put->node, roster)
-                     : remove_from_roster(peers_, std::get<request::RemoveNode>(operation).node, roster);
+      put != nullptr
+          ? put_in_roster(put->node, roster)
+          : remove_from_roster(peers_, std::get<request::RemoveNode>(operation).node, find_stopping_nodes(), roster);
   if (refusal) return RequestResult{RequestOutcome::kRefused, std::move(*refusal)};
   records.emplace_back(record::SetRoster{std::move(roster), token});
   return std::nullopt;
@@ -77,8 +78,11 @@ std::optional<RequestResult> RequestServer::evaluate(Job& job, std::vector<Recor
 
 std::optional<RequestResult> RequestServer::evaluate_drain(const Job& job) {
   const NodeSet stopping_nodes = find_stopping_nodes();
-  const bool is_stop = std::get<request::Drain>(job.request.operation).is_stop.value_or(false);
-  const std::optional<StopRefusal> refusal = check_drain(peers_, job.source, is_stop, stopping_nodes);
+  const auto& drain = std::get<request::Drain>(job.request.operation);
+  const bool is_stop = drain.is_stop.value_or(false);
+  DrainPurpose purpose = is_stop ? DrainPurpose::kStop : DrainPurpose::kKeepRunning;
+  if (drain.is_removal.value_or(false)) purpose = DrainPurpose::kRemoval;
+  const std::optional<StopRefusal> refusal = check_drain(peers_, job.source, purpose, stopping_nodes);
   const bool must_wait = refusal || has_only_new_replacements(peers_, job.source, stopping_nodes);
   if (must_wait && !clock_.poll_timer(job.start_time, kReplacementTimeout)) return std::nullopt;
   if (refusal) return RequestResult{RequestOutcome::kRefused, refusal->message};

@@ -35,11 +35,13 @@ std::optional<std::string> put_in_roster(const RosterEntry& node, Roster& roster
   return std::nullopt;
 }
 
-std::optional<std::string> remove_from_roster(const PeerTable& peers, NodeId node, Roster& roster) {
+std::optional<std::string> remove_from_roster(const PeerTable& peers, NodeId node, const NodeSet& stopping_nodes,
+                                              Roster& roster) {
   if (roster.find_node(node) == nullptr) return fmt::format("the cluster has no node with id {}", node);
   const std::string name = roster.get_name(node);
-  if (node == peers.get_local_id() ||
-      (peers.is_reachable(node) && peers.get_peer(node).summary.health != Health::kDown)) {
+  const Summary& summary = peers.get_peer(node).summary;
+  const bool is_bypassed = get_routing(peers.get_peer(node)).is_bypassed && !summary.is_draining;
+  if (node == peers.get_local_id() || (peers.is_reachable(node) && (summary.health != Health::kDown || is_bypassed))) {
     return fmt::format("{} is still in service; drain or stop it first", name);
   }
   if (peers.is_filter(node) && peers.get_filters().size() == 1) {
@@ -50,6 +52,10 @@ std::optional<std::string> remove_from_roster(const PeerTable& peers, NodeId nod
   };
   if (std::ranges::count_if(peers.get_voters(), is_other_intact_voter) < 2) {
     return fmt::format("removing {} would leave fewer than two intact voters; add or restart another first", name);
+  }
+  // Peers refuse a removed process, so the removal of a drained node is its stop.
+  if (peers.is_reachable(node) && summary.is_current && !summary.stop_kind) {
+    if (const auto refusal = check_drain(peers, node, DrainPurpose::kRemoval, stopping_nodes)) return refusal->message;
   }
   std::erase_if(roster.nodes, [node](const RosterEntry& listed) { return listed.id == node; });
   return std::nullopt;
@@ -66,7 +72,7 @@ bool has_only_new_replacements(const PeerTable& peers, NodeId node, const NodeSe
   return has_new_replacement;
 }
 
-std::optional<StopRefusal> check_drain(const PeerTable& peers, NodeId node, bool is_stop,
+std::optional<StopRefusal> check_drain(const PeerTable& peers, NodeId node, DrainPurpose purpose,
                                        const NodeSet& stopping_nodes) {
   LeavingNode leaving_node;
   std::vector<RemainingNode> remaining_nodes;
@@ -76,7 +82,8 @@ std::optional<StopRefusal> check_drain(const PeerTable& peers, NodeId node, bool
     if (entry.id == node) {
       leaving_node = {.name = entry.name,
                       .kind = entry.kind,
-                      .leaves_quorum = is_stop && summary.is_survivor(),
+                      .leaves_quorum = purpose != DrainPurpose::kKeepRunning && summary.is_survivor(),
+                      .leaves_roster = purpose == DrainPurpose::kRemoval,
                       .routers = routing.usable_routers & ~routing.retired_routers.value_or(0),
                       .has_several_sites = peers.get_sites().has_several_sites()};
     } else if (!stopping_nodes.test(entry.id) && peers.is_reachable(entry.id)) {

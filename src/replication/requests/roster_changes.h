@@ -13,14 +13,15 @@ namespace seawall::replication {
 
 /// Adds or updates `node` in `roster`.
 std::optional<std::string> put_in_roster(const RosterEntry& node, Roster& roster);
-std::optional<std::string> remove_from_roster(const PeerTable& peers, NodeId node, Roster& roster);
+std::optional<std::string> remove_from_roster(const PeerTable& peers, NodeId node, const NodeSet& stopping_nodes,
+                                              Roster& roster);
 /// A drain waits this long for enough other nodes to be ready and routed. A router whose BFD session is down may take a
 /// second to restore it.
 inline constexpr Duration kReplacementTimeout = std::chrono::seconds(2);
 /// A node waits this long for the decision on its drain.
 inline constexpr Duration kDrainRequestTimeout = 2 * kReplacementTimeout;
 /// Applies check_stop to the peers' summaries. `stopping_nodes` were allowed to stop, though they may not say so yet.
-std::optional<StopRefusal> check_drain(const PeerTable& peers, NodeId node, bool is_stop,
+std::optional<StopRefusal> check_drain(const PeerTable& peers, NodeId node, DrainPurpose purpose,
                                        const NodeSet& stopping_nodes);
 /// Returns true if others of the role of `node` are ready at every router, but none was for a whole tick yet. Its
 /// leaving would then start a hold; see TickClock::must_restart_hold.

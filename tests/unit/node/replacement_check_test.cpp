@@ -84,5 +84,15 @@ TEST_F(ReplacementCheckTest, DrainedFilterNeedsOnlyTheQuorum) {
   EXPECT_EQ(find_obstacle("filter-1", StopStage::kAfterDrain), std::nullopt);
 }
 
+TEST_F(ReplacementCheckTest, BypassedFilterWithoutATableNeedsAnotherBypassedOne) {
+  const char* bypassed = R"({"is_verified": false, "is_bypassed": true})";
+  reset_status("filter-1", bypassed);
+  EXPECT_EQ(find_obstacle(), StopObstacle::kNoReplacement);
+  reset_status("filter-2", bypassed);
+  EXPECT_EQ(find_obstacle(), std::nullopt);
+  reset_status("filter-2", R"({"is_bypassed": true, "state": "down"})");
+  EXPECT_EQ(find_obstacle(), StopObstacle::kNoReplacement);
+}
+
 }  // namespace
 }  // namespace seawall

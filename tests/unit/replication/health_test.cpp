@@ -304,5 +304,16 @@ TEST_F(HealthTest, InsertsWaitWhileADeclaredRouterMayUseOnlyACutOffFilter) {
   EXPECT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
 }
 
+TEST(LinkMtuTest, OnlyAnMtuThatIsInsufficientForTheNodeItselfEndsReadiness) {
+  TestCluster cluster(3, 2);
+  cluster.start_all();
+  for (const NodeId voter : {0, 1, 2}) cluster.get_node(voter).routing.link_mtu = 1570;
+  for (const NodeId filter : {3, 4}) cluster.get_node(filter).routing.link_mtu = 1550;
+  cluster.get_node(4).routing.is_link_mtu_insufficient = true;
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_node(3).lease.get_health(cluster.now), Health::kReady);
+  EXPECT_EQ(cluster.get_node(4).lease.get_health(cluster.now), Health::kDegraded);
+}
+
 }  // namespace
 }  // namespace seawall::replication

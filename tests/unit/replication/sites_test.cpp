@@ -377,6 +377,22 @@ TEST_F(SitesTest, FirstFilterOfAReturningSiteWaitsForHalfOfItsFilters) {
   EXPECT_TRUE(cluster.run_until([&] { return is_ready(first) && is_ready(first + kSiteCount); }));
 }
 
+TEST_F(SitesTest, RuleChangesDoNotProlongTheWaitOfAReturningSite) {
+  const size_t site = (get_primary_site() + 1) % kSiteCount;
+  const NodeId first = kFirstFilter + site;
+  kill_site(site);
+  cluster.run_for(4s);
+  start_site(site);
+  for (const NodeId id : {first + kSiteCount, first + 2 * kSiteCount}) cluster.get_node(id).can_load_rules = false;
+  ASSERT_FALSE(cluster.run_until([&] { return is_ready(first); }, 20s));
+  const RequestResult result =
+      cluster.run_request(cluster.get_primary(), [](Replica& replica, RequestId id, Instant now) {
+        replica.edit_rules(id, std::make_shared<const Bytes>(1, 1), now);
+      });
+  ASSERT_EQ(result.outcome, RequestOutcome::kSucceeded);
+  EXPECT_TRUE(cluster.run_until([&] { return is_ready(first); }, 13s));
+}
+
 TEST_F(SitesTest, TrackerOfASiteWithoutFlowsStaysInTheMirror) {
   for (int step = 0; step < 30; ++step) {
     for (const NodeId id : {0, 3}) cluster.get_node(id).replica.set_last_packet_time(cluster.now);

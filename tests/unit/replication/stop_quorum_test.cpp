@@ -23,6 +23,10 @@ class StopQuorumTest : public testing::Test {
     cluster.kill_node(id);
     return true;
   }
+  RequestResult remove_node(NodeId id) {
+    return cluster.run_request(
+        0, [id](Replica& replica, RequestId request, Instant now) { replica.remove_node(request, id, now); });
+  }
   void restart_with_filters(size_t filter_count) {
     cluster.nodes.clear();
     cluster.options.roster = TestCluster(3, filter_count).options.roster;
@@ -122,6 +126,33 @@ TEST_F(StopQuorumTest, ProcessThatHasNeverBeenCurrentStopsWithoutAQuorum) {
   cluster.start_node(6);
   cluster.run_for(1s);
   EXPECT_TRUE(request_stop(6));
+}
+
+TEST_F(StopQuorumTest, BypassedFilterWithoutATableNeedsAGrant) {
+  cluster.nodes.clear();
+  cluster.start_node(3).routing.is_bypassed = true;
+  cluster.start_node(4);
+  cluster.run_for(1s);
+  EXPECT_FALSE(request_stop(3));
+  EXPECT_TRUE(request_stop(4));
+}
+
+TEST_F(StopQuorumTest, RemovalNeedsTheQuorumOfTheRosterWithoutTheNode) {
+  const auto start_removal = [](Replica& replica, RequestId id, Instant now) { replica.start_removal(id, false, now); };
+  for (const NodeId id : {2, 5}) cluster.kill_node(id);
+  cluster.run_for(1s);
+  EXPECT_THAT(cluster.run_request(4, start_removal).message, testing::HasSubstr("2 of 3 voters and 1 of 2 filters"));
+  ASSERT_EQ(remove_node(5).outcome, RequestOutcome::kSucceeded);
+  EXPECT_FALSE(request_stop(4));
+  EXPECT_EQ(cluster.run_request(4, start_removal).outcome, RequestOutcome::kSucceeded);
+}
+
+TEST_F(StopQuorumTest, DrainedFilterThatTheQuorumNeedsIsNotRemoved) {
+  for (const NodeId id : {2, 5}) cluster.kill_node(id);
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.run_request(4, start_drain).outcome, RequestOutcome::kSucceeded);
+  cluster.run_for(100ms);
+  EXPECT_THAT(remove_node(4).message, testing::HasSubstr("too few to change the rules"));
 }
 
 }  // namespace
