@@ -17,11 +17,13 @@ WithdrawalBackoff::WithdrawalBackoff(Core& core) : clock_(core.clock), peers_(co
 bool WithdrawalBackoff::has_backlog() const { return clock_.is_recent(backlog_time_, kCurrentLease); }
 
 void WithdrawalBackoff::handle_backlog_age(Duration age) {
-  // A tracker may be the only one that gets a mirror, and then no other would relieve it.
-  if (age < kBacklogAgeMin || !peers_.is_filter(peers_.get_local_id())) return;
+  if (age < kBacklogAgeMin) return;
   if (!has_backlog()) backlog_start_ = clock_.get_now();
   backlog_time_ = clock_.get_now();
-  if (age >= kOverflowAge) overflow_time_ = clock_.get_now();
+  const NodeId local_id = peers_.get_local_id();
+  // No other tracker would relieve one whose mirror does not follow BFD.
+  if (local_.routing.fixed_mirror_trackers.value_or(NodeSet()).test(local_id)) return;
+  if (age >= (peers_.is_filter(local_id) ? kOverflowAge : kTrackerBacklogAgeMax)) overflow_time_ = clock_.get_now();
 }
 
 bool WithdrawalBackoff::are_sufficient(NodeSet others, const SiteHealth& site) const {

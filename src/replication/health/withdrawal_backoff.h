@@ -6,8 +6,9 @@
 
 namespace seawall::replication {
 
-/// Keeps an unreliable node out of use: a filter whose receive queue is about to overflow, and any node that the
-/// routers keep losing. Each withdrawal doubles the time for which the node must be healthy before it is `ready` again.
+/// Keeps an unreliable node out of use: one whose receive queue is about to overflow or delays joins, and any node that
+/// the routers keep losing. Each withdrawal doubles the time for which the node must be healthy before it is `ready`
+/// again.
 ///
 /// Invariant: a node is held only while the routers use all other nodes of its role, except count_spare_nodes(). So
 /// an overload or a fault that all of them share holds none.
@@ -19,6 +20,8 @@ class WithdrawalBackoff {
   static constexpr Duration kBacklogAgeMin = std::chrono::milliseconds(20);
   /// A half-full queue also reports this age.
   static constexpr Duration kOverflowAge = std::chrono::milliseconds(100);
+  /// A tracker's backlog only delays joins, and its withdrawal moves flows to new owners, so it outwaits a burst.
+  static constexpr Duration kTrackerBacklogAgeMax = kDiscoveryTime;
 
   explicit WithdrawalBackoff(Core& core);
 

@@ -21,7 +21,7 @@ class WithdrawalBackoffTest : public testing::Test {
   void run_step() {
     size_t ready_count = 0;
     for (const auto& [id, node] : cluster.nodes) {
-      node->routing = disconnected_nodes.test(id) ? kUnrouted : kRouted;
+      node->routing = disconnected_nodes.test(id) ? kUnrouted : routing;
       if (!is_ready(id)) node->routing.ready_routers = 0;
       node->replica.set_backlog_age(is_ready(id) ? backlog_ages[id] : 0ms, cluster.now);
       ready_count += id >= kFilter && is_ready(id) ? 1 : 0;
@@ -48,6 +48,7 @@ class WithdrawalBackoffTest : public testing::Test {
 
   TestCluster cluster{3, kFilterCount};
   std::map<NodeId, Duration> backlog_ages;
+  Routing routing = kRouted;
   NodeSet disconnected_nodes;
   size_t ready_filter_count_min = kFilterCount;
 };
@@ -140,6 +141,29 @@ TEST_F(WithdrawalBackoffTest, FailureThatAllFiltersShareHoldsNone) {
     interrupt_router_link({3, 4, 5, 6});
     EXPECT_TRUE(cluster.are_all_ready());
   }
+}
+
+TEST_F(WithdrawalBackoffTest, StarvedTrackerGivesUpItsMirrorAndItsFlows) {
+  constexpr NodeId kTracker = 2;
+  backlog_ages[kTracker] = 200ms;
+  run_for(1s);
+  ASSERT_TRUE(is_ready(kTracker));
+  backlog_ages[kTracker] = 300ms;
+  EXPECT_LE(measure_time_until(kTracker, false), 45ms);
+  run_for(100ms);
+  EXPECT_EQ(cluster.get_node(0).lease.usable_trackers, NodeSet().set(0).set(1));
+  EXPECT_NEAR(measure_time_until(kTracker, true) / 1ms, 400, 5);
+}
+
+TEST_F(WithdrawalBackoffTest, NoTrackerWithdrawsWhenAnotherHasABacklogToo) {
+  backlog_ages = {{1, 30ms}, {2, 2s}};
+  EXPECT_EQ(measure_time_until(2, false), 40s);
+}
+
+TEST_F(WithdrawalBackoffTest, TrackerKeepsAMirrorThatNoOtherWouldReceive) {
+  routing.fixed_mirror_trackers = NodeSet().set(2);
+  backlog_ages[2] = 2s;
+  EXPECT_EQ(measure_time_until(2, false), 40s);
 }
 
 }  // namespace
