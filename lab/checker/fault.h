@@ -27,6 +27,7 @@ struct Fault {
   std::vector<NodeId> nodes;
   std::vector<NodeId> peers;  ///< A link fault affects the links between these and `nodes`.
   bool keeps_disk = false;    ///< Of a restart.
+  Duration latency{};         ///< Of a slow link.
 
   bool is_link_fault() const { return kind == FaultKind::kPartition || kind == FaultKind::kSlowLink; }
   /// Returns whether its nodes are stopped, or may be too slow to take part in the cluster.

@@ -24,6 +24,8 @@ constexpr Duration kPressureMargin = 1s;
 constexpr Duration kDetectionTime = 3s;
 /// A filter that can reach a newer rule set has fetched and compiled it, or has withdrawn, after this time.
 constexpr Duration kRuleLoadTime = 1s;
+/// A filter that reaches a holder over a slow link has caught up or withdrawn after two round trips and this time.
+constexpr Duration kSlowLinkMargin = 1s;
 
 /// The lab's BFD thread can be this late without a recorded stall.
 constexpr Duration kDetectionMargin = 40ms;
@@ -226,7 +228,9 @@ NodeSet History::spread_holders(NodeSet holders, Instant committed, Instant begi
     }
     Topology topology(loaded_nodes);
     for (const FaultRecord& record : faults) {
-      if (record.interval.contains(period)) topology.add_fault(record.fault);
+      const bool is_crossed = record.fault.kind == FaultKind::kSlowLink &&
+                              period.end - period.begin >= kSlowLinkMargin + 4 * record.fault.latency;
+      if (record.interval.contains(period) && !is_crossed) topology.add_fault(record.fault);
     }
     holders &= loaded_nodes | disk_holders;
     // A restarted node must have caught up before it is used, however short the period is.

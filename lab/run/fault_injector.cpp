@@ -250,7 +250,7 @@ bool FaultInjector::impair_links(const FaultAction& fault, const NodeList& nodes
   };
   const uint64_t earlier_count = count_delayed();
   const Fault declaration{fault.type == FaultType::kPartition ? FaultKind::kPartition : FaultKind::kSlowLink, nodes,
-                          peers};
+                          peers, /*keeps_disk=*/false, fault.latency};
   hold_fault(fault, declaration, [&](bool is_active) {
     for (const NodeId node : nodes) {
       for (const NodeId peer : peers) {

@@ -130,6 +130,17 @@ TEST_F(EvaluationTest, TheLabsOwnDropsAreNoViolation) {
   EXPECT_EQ(evaluate_record(make_record(Purpose::kData, 12s, 0)), Loss::kDropped);
 }
 
+TEST_F(EvaluationTest, ASlowLinkExcusesOnlyTheSessionsThatMayStillBeOnTheirWay) {
+  cut_off_filters();
+  history_.faults.back().fault.kind = FaultKind::kSlowLink;
+  history_.faults.back().fault.latency = 250ms;
+  lose_packet(18500ms, 20s);
+  EXPECT_EQ(count_excused_packets(AcceptedLimit::kUnreachableHolder), 1);
+  expect_violations(Promise::kP1, 0);
+  lose_packet(15s, 20s);
+  expect_violations(Promise::kP1, 1);
+}
+
 TEST_F(EvaluationTest, ACutOffFilterIsExcusedOnlyForNewerSessionsAndItsPlayersStillLoseThem) {
   cut_off_filters();
   EXPECT_EQ(lose_packet(15s, 20s), Loss::kDropped);
