@@ -57,7 +57,9 @@ NodeSet select_searched_nodes(const PeerTable& peers, const Store& store, size_t
   }
   // Two intact voters have every session, so the node only needs to know whether a filter can replace it.
   if (Quorums::is_voter_quorum(intact) && store.get_state().awaited_nodes.none()) {
-    return select_named_nodes(candidates, (routed_nodes & others).any() ? routed_nodes : serving_nodes,
+    const NodeSet used_filters = serving_nodes & others & peers.get_roster().get_nodes(NodeKind::kFilter);
+    const NodeSet fallback_nodes = peers.is_filter(local_id) && used_filters.any() ? used_filters : serving_nodes;
+    return select_named_nodes(candidates, (routed_nodes & others).any() ? routed_nodes : fallback_nodes,
                               peers.get_sites());
   }
 

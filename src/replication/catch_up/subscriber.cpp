@@ -18,6 +18,7 @@ Subscriber::Subscriber(Core& core, SnapshotLoader& loader)
       selector_(core) {}
 
 void Subscriber::handle_batch(NodeId source, const Batch& batch, ByteView message) {
+  selector_.record_batch(source);
   // A diverged filter may be the last one in use, and an awaited node may be the last holder.
   const bool precedes_snapshot =
       !store_.is_verified() && store_.was_verified() && batch.version > store_.get_verified_version();

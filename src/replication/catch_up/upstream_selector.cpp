@@ -8,19 +8,26 @@ namespace seawall::replication {
 namespace {
 
 constexpr unsigned kDelayDoublingCountMax = 3;
+constexpr Duration kSlowNodeSwitchIntervalMax = std::chrono::seconds(8);
 /// Several times what a full table takes between two sites.
 constexpr Duration kLocalDonorTimeout = std::chrono::seconds(60);
 
 }  // namespace
 
 UpstreamSelector::UpstreamSelector(Core& core)
-    : counters_(core.counters), clock_(core.clock), store_(core.store), peers_(core.peers), view_(core.view) {}
+    : counters_(core.counters),
+      clock_(core.clock),
+      store_(core.store),
+      peers_(core.peers),
+      view_(core.view),
+      local_(core.local) {}
 
 bool UpstreamSelector::is_usable(NodeId node) const {
   const Summary& summary = peers_.get_peer(node).summary;
   // While a view is being led, a node below its fence may be on a branch that the view abandons.
   const bool is_below_fence = summary.fence < view_.get_fence() && view_.find_leader();
-  return node != peers_.get_local_id() && peers_.can_fetch_from(node) && summary.is_verified && !is_below_fence;
+  const bool is_heard = peers_.can_fetch_from(node) || (node == upstream_ && is_bottleneck_local());
+  return node != peers_.get_local_id() && is_heard && summary.is_verified && !is_below_fence;
 }
 
 /// Filters prefer trackers, so a tracker that kept streaming from a filter would form a cycle, which no batch enters.
@@ -29,13 +36,41 @@ bool UpstreamSelector::is_temporary_upstream(NodeId node) const {
          (peers_.is_filter(node) && !peers_.is_filter(peers_.get_local_id()) && view_.has_witnesses());
 }
 
+bool UpstreamSelector::has_just_answered(NodeId node) const {
+  return clock_.is_recent(peers_.get_peer(node).answered_poll_time,
+                          2 * kPollInterval + peers_.get_sites().get_link_delay(node));
+}
+
+void UpstreamSelector::record_batch(NodeId node) {
+  if (node == upstream_) batch_time_ = clock_.get_now();
+  if (local_.summary.is_current) backlog_time_ = kNever;
+  if (local_.summary.is_current || peers_.is_answering(node)) return;
+  if (clock_.has_elapsed(backlog_time_, kResponseTimeout)) backlog_start_ = clock_.get_now();
+  backlog_time_ = clock_.get_now();
+}
+
+bool UpstreamSelector::is_bottleneck_local() const {
+  return clock_.is_recent(backlog_time_, kResponseTimeout) && backlog_time_ - backlog_start_ >= kDiscoveryTime &&
+         upstream_ && !has_just_answered(*upstream_) &&
+         clock_.is_recent(std::max(change_time_, batch_time_), kResponseTimeout);
+}
+
+/// The interval between switches doubles. A stream delays the replies on its connection, so those of the filters and of
+/// one voter stay free: they tell a slow filter when to withdraw and to return.
+bool UpstreamSelector::may_try_upstream(NodeId node) const {
+  const Duration interval =
+      std::min(std::max(change_time_, backlog_start_) - backlog_start_, kSlowNodeSwitchIntervalMax);
+  const auto stays_free = [&](NodeId voter) { return voter != node && has_just_answered(voter); };
+  return clock_.has_elapsed(change_time_, interval) && !peers_.is_filter(node) && has_just_answered(node) &&
+         std::ranges::any_of(peers_.get_voters(), stays_free);
+}
+
 std::optional<NodeId> UpstreamSelector::find_most_advanced() const {
   const SiteMap& sites = peers_.get_sites();
   const auto get_rank = [&](NodeId node) {
     const Peer& peer = peers_.get_peer(node);
     // A node that has not just answered may be unable to receive the subscription.
-    const bool can_stream = clock_.is_recent(peer.answered_poll_time, 2 * kPollInterval + sites.get_link_delay(node)) &&
-                            peer.summary.applied > store_.get_applied();
+    const bool can_stream = has_just_answered(node) && peer.summary.applied > store_.get_applied();
     const bool has_target_locally =
         sites.has_several_sites() && sites.is_local(node) && target_.is_set() && peer.summary.applied >= target_;
     const auto gap = gap_times_.find(node);
@@ -43,9 +78,12 @@ std::optional<NodeId> UpstreamSelector::find_most_advanced() const {
     return std::tuple(can_stream, !is_lossy, has_target_locally, peer.summary.applied, sites.is_local(node),
                       !peers_.is_filter(node), peer.summary_time);
   };
+  const auto is_candidate = [this, is_slow = is_bottleneck_local()](NodeId node) {
+    return !is_slow || node == upstream_ || may_try_upstream(node);
+  };
   std::optional<NodeId> best;
   for (const RosterEntry& node : peers_.get_roster().nodes) {
-    if (is_usable(node.id) && (!best || get_rank(node.id) > get_rank(*best))) best = node.id;
+    if (is_candidate(node.id) && is_usable(node.id) && (!best || get_rank(node.id) > get_rank(*best))) best = node.id;
   }
   return best;
 }
@@ -119,7 +157,7 @@ std::optional<NodeId> UpstreamSelector::select_upstream() {
     const bool is_slow = store_.get_applied() != applied_at_target_time_;
     failed_switch_count_ = is_slow ? std::min(failed_switch_count_ + 1, kDelayDoublingCountMax) : 0;
     target_ = {};
-  } else if (has_failed || clock_.has_elapsed(switch_time_, kStallTimeout) ||
+  } else if (has_failed || (clock_.has_elapsed(switch_time_, kStallTimeout) && !is_bottleneck_local()) ||
              (is_temporary_upstream(*upstream_) && clock_.has_elapsed(switch_time_, kPeerTimeout))) {
     if (is_backup) {
       switch_to(std::nullopt);
@@ -145,6 +183,7 @@ void UpstreamSelector::switch_to(std::optional<NodeId> node) {
   switch_time_ = clock_.get_now();
   if (node == upstream_) return;
   upstream_ = node;
+  change_time_ = clock_.get_now();
   ++counters_.upstream_changes;
 }
 

@@ -17,6 +17,8 @@ class UpstreamSelector {
   std::optional<NodeId> select_upstream();
   /// Records that `node` has sent a batch which did not arrive. Any other node that is ahead is then a better upstream.
   void record_gap(NodeId node) { gap_times_[node] = clock_.get_now(); }
+  /// Records that a batch from `node` has arrived. If its replies are overdue, they wait behind batches.
+  void record_batch(NodeId node);
   /// Makes a voter that is ahead of this node the upstream. Returns false if none is usable.
   bool try_switch_to_voter();
   /// Returns the best reachable donor, which is `avoided` only if no other has as new a view.
@@ -28,6 +30,12 @@ class UpstreamSelector {
  private:
   [[nodiscard]] bool is_usable(NodeId node) const;
   [[nodiscard]] bool is_temporary_upstream(NodeId node) const;
+  [[nodiscard]] bool has_just_answered(NodeId node) const;
+  /// Returns true if backlogs have outlasted the first switches, and the upstream is new or still sends. This node or
+  /// its own link is then too slow, and each switch makes it read the queued batches once more.
+  [[nodiscard]] bool is_bottleneck_local() const;
+  /// Returns true if such a node may try `node` instead of its upstream.
+  [[nodiscard]] bool may_try_upstream(NodeId node) const;
   [[nodiscard]] std::optional<NodeId> find_most_advanced() const;
   [[nodiscard]] std::optional<NodeId> find_preferred() const;
   /// Returns true once this node has stayed behind a peer's version for the switch delay, a quarter of its lease.
@@ -39,10 +47,17 @@ class UpstreamSelector {
   const Store& store_;
   const PeerTable& peers_;
   const ViewState& view_;
+  const LocalState& local_;
   std::optional<NodeId> upstream_;
   Instant switch_time_ = kNever;
   Instant check_time_ = kNever;
   std::map<NodeId, Instant> gap_times_;
+  /// The first and the last batch of the present period in which replies wait behind batches, and this node is
+  /// not current.
+  Instant backlog_start_ = kNever;
+  Instant backlog_time_ = kNever;
+  Instant change_time_ = kNever;  ///< Of `upstream_`.
+  Instant batch_time_ = kNever;   ///< Of the last batch from `upstream_`.
   Version target_;
   Instant target_time_ = kNever;
   Version applied_at_target_time_;

@@ -4,7 +4,12 @@
 
 namespace seawall::replication {
 
-CatchUpGate::CatchUpGate(Core& core) : clock_(core.clock), store_(core.store), peers_(core.peers), local_(core.local) {}
+CatchUpGate::CatchUpGate(Core& core)
+    : clock_(core.clock),
+      store_(core.store),
+      peers_(core.peers),
+      local_(core.local),
+      late_replies_(core.clock, core.peers) {}
 
 bool CatchUpGate::has_sessions(const Target& target) const {
   return target.last_insert <= store_.get_verified_version();
@@ -22,12 +27,18 @@ void CatchUpGate::handle_reply(NodeId source, const Reply& reply) {
   if (!summary.is_verified || has_reached(target)) {
     if (summary.is_verified) reached_times_[source] = clock_.get_now();
     targets_.erase(source);
-    return;
+  } else {
+    std::deque<Target>& targets = targets_[source];
+    targets.push_back(target);
+    // Of the targets that are past every deadline, the newest implies the others.
+    while (targets.size() > 1 && clock_.has_elapsed(targets[1].time, kRuleSwapGrace)) targets.pop_front();
   }
-  std::deque<Target>& targets = targets_[source];
-  targets.push_back(target);
-  // Of the targets that are past every deadline, the newest implies the others.
-  while (targets.size() > 1 && clock_.has_elapsed(targets[1].time, kRuleSwapGrace)) targets.pop_front();
+  const bool has_hidden_lag =
+      is_input_late_ && peers_.get_peer(source).round_trip >= kResponseTimeout && names_other_ready_filter(source);
+  const bool has_withdrawn = open_time_ != kNever && !is_open_;
+  if (has_withdrawn || (!peers_.is_answering(source) && (has_hidden_lag || shows_better_filter(source)))) {
+    late_replies_.record_replacement(source);
+  }
 }
 
 bool CatchUpGate::names_other_ready_filter(NodeId node) const {
@@ -68,9 +79,9 @@ bool CatchUpGate::is_serving_filter(NodeId node) const {
   return peers_.is_filter(node) && peers_.is_answering(node) && peers_.get_peer(node).summary.health != Health::kDown;
 }
 
-bool CatchUpGate::is_replacement(NodeId node) const {
+bool CatchUpGate::can_replace(NodeId node) const {
   const std::optional<Routing>& routing = peers_.get_peer(node).summary.routing;
-  if (!is_serving_filter(node)) return false;
+  if (!peers_.is_filter(node) || peers_.get_peer(node).summary.health == Health::kDown) return false;
   if (!routing) return true;
   // Without a filter, this site's routers end their announcement, and its traffic moves to the other site.
   if (!peers_.get_sites().is_local(node)) return routing->usable_routers != 0;
@@ -97,26 +108,36 @@ NodeSet CatchUpGate::find_better_holders() const {
     // The first replies after a pause can still name a BFD session that has failed during it.
     const auto silence = silence_times_.find(filter);
     const bool was_silent = silence != silence_times_.end() && clock_.is_recent(silence->second, kPollInterval);
-    holders.set(filter, local_.superset_holders.test(filter) && is_replacement(filter) && !was_silent &&
-                            summary.stop_kind.value_or(StopKind::kPlanned) != StopKind::kUnplanned &&
+    holders.set(filter, local_.superset_holders.test(filter) && peers_.is_answering(filter) && can_replace(filter) &&
+                            !was_silent && summary.stop_kind.value_or(StopKind::kPlanned) != StopKind::kUnplanned &&
                             summary.applied >= store_.get_last_insert() &&
                             summary.running_rule_version >= local_.summary.running_rule_version);
   }
   return holders;
 }
 
-bool CatchUpGate::must_withdraw() const {
+bool CatchUpGate::shows_better_filter(NodeId node) const {
+  const auto item = targets_.find(node);
+  if (item == targets_.end()) return false;
+  const std::deque<Target>& targets = item->second;
   const auto is_overdue = [this](const Target& target) {
-    return clock_.has_elapsed(target.time, has_sessions(target) ? kRuleSwapGrace : kPeerTimeout);
+    return !has_reached(target) &&
+           clock_.has_elapsed(target.time, has_sessions(target) ? kRuleSwapGrace : kPeerTimeout);
   };
-  return std::ranges::any_of(targets_, [&](const auto& item) {
-    const auto& [node, targets] = item;
-    // Overloaded filters answer each other too late to count as replacements, but a voter names those that are ready.
-    const bool is_far_behind = store_.is_verified() && !has_sessions(targets.front()) &&
-                               targets.back().time - targets.front().time >= kResponseTimeout;
-    if (is_far_behind && peers_.is_answering(node) && names_other_ready_filter(node)) return true;
-    return is_replacement(node) && std::ranges::any_of(targets, is_overdue);
-  });
+  const bool is_far_behind = store_.is_verified() && !has_sessions(targets.front()) &&
+                             targets.back().time - targets.front().time >= kResponseTimeout;
+  return (is_far_behind && names_other_ready_filter(node)) ||
+         (can_replace(node) && std::ranges::any_of(targets, is_overdue));
+}
+
+bool CatchUpGate::must_withdraw() const {
+  return late_replies_.find_used_filters().any() || std::ranges::any_of(targets_, [this](const auto& item) {
+           const NodeId node = item.first;
+           // What a filter had stays true however late its reply is, and a voter can tell that it is still in use.
+           return shows_better_filter(node) &&
+                  (peers_.is_answering(node) ||
+                   (peers_.is_reachable(node) && peers_.find_other_used_filters().test(node)));
+         });
 }
 
 bool CatchUpGate::is_unused() const {
@@ -130,7 +151,7 @@ bool CatchUpGate::is_replaced_at_every_router() const {
 }
 
 bool CatchUpGate::has_unserved_router() const {
-  const NodeSet used_filters = peers_.find_other_used_filters();
+  const NodeSet used_filters = peers_.find_other_used_filters() | late_replies_.find_used_filters();
   RouterSet live_routers = 0;
   for (const NodeId voter : peers_.get_voters()) {
     const std::optional<Routing>& routing = peers_.get_peer(voter).summary.routing;
@@ -157,7 +178,9 @@ void CatchUpGate::update_gate() {
     for (; !targets.empty() && has_reached(targets.front()); targets.pop_front()) reached_times_[node] = now;
   }
   std::erase_if(targets_, [this](const auto& item) {
-    return item.second.empty() || clock_.has_elapsed(item.second.back().time, kDiscoveryTime);
+    const auto& [node, targets] = item;
+    return targets.empty() ||
+           (clock_.has_elapsed(targets.back().time, kDiscoveryTime) && !late_replies_.is_awaited(node));
   });
 
   const bool is_proved =
@@ -174,6 +197,8 @@ void CatchUpGate::update_gate() {
   has_withdrawn_for_holder_ =
       local_.unfetched_holders.any() && (has_withdrawn_for_holder_ || (has_better_holder && !is_unused()));
   const bool is_behind = is_input_late_ || find_peers_ahead().any();
+  if (is_replaced_at_every_router()) late_replies_.record_router_answer();
+  late_replies_.update_evidence(is_behind);
   is_last_filter_ = has_polled && is_behind && has_waited && has_unserved_router();
   if (has_polled && (!is_behind || is_last_filter_)) {
     is_open_ = true;

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "replication/core/core.h"
+#include "replication/health/late_replies.h"
 
 namespace seawall::replication {
 
@@ -27,10 +28,10 @@ class CatchUpGate {
 
   [[nodiscard]] bool is_open() const { return is_open_; }
   /// Returns true while a filter that has been in use stays out because it is behind, or has returned
-  /// only because it knows of no other. Also while its input is late: the filter that a late reply names may have died
-  /// since, so only a router's answer lets this one withdraw.
+  /// only because it knows of no other. Also while its input is late, or late replies show a better filter: that
+  /// may have died since, which a router knows first.
   [[nodiscard]] bool is_displaced() const {
-    return open_time_ != kNever && (!is_open_ || is_last_filter_ || is_input_late_);
+    return open_time_ != kNever && (!is_open_ || is_last_filter_ || is_input_late_ || late_replies_.has_evidence());
   }
   /// Returns an instant at which no reachable peer had a session or a rule set that this node lacks, or at which no
   /// filter could replace it.
@@ -53,8 +54,11 @@ class CatchUpGate {
   [[nodiscard]] bool names_other_ready_filter(NodeId node) const;
   void update_input_lateness(NodeId source, const Summary& summary);
   [[nodiscard]] bool is_serving_filter(NodeId node) const;
-  /// Returns true if `node` is a serving filter that can take the traffic of every router of this one.
-  [[nodiscard]] bool is_replacement(NodeId node) const;
+  /// Returns true if, by its last summary, `node` is a serving filter that can take the traffic of every router of this
+  /// one.
+  [[nodiscard]] bool can_replace(NodeId node) const;
+  /// Returns true if the last reply of `node` shows a filter in use that is ahead: `node` itself, or a ready one.
+  [[nodiscard]] bool shows_better_filter(NodeId node) const;
   void record_silent_holders();
   /// Returns the replacements that have all the sessions and rules of this node, and extra sessions that it lacks.
   [[nodiscard]] NodeSet find_better_holders() const;
@@ -69,6 +73,7 @@ class CatchUpGate {
   const Store& store_;
   const PeerTable& peers_;
   const LocalState& local_;
+  LateReplies late_replies_;
   std::map<NodeId, std::deque<Target>> targets_;
   /// When this node last reached a target of each peer.
   std::map<NodeId, Instant> reached_times_;

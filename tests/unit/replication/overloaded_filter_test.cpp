@@ -32,7 +32,8 @@ class OverloadedFilterTest : public testing::Test {
   [[nodiscard]] bool wait_for_serving(bool expected, Duration timeout, size_t sessions_per_step = 1) {
     for (const Instant deadline = cluster.now + timeout; cluster.now < deadline;) {
       filter.routing = filter.lease.is_serving ? kRouted : kUnrouted;
-      const bool is_query_answered = filter.lease.is_displaced && cluster.nodes.contains(kOtherFilters[0]);
+      const bool is_query_answered =
+          forwards_queries && filter.lease.is_displaced && cluster.nodes.contains(kOtherFilters[0]);
       filter.routing.routers_with_other_filter = is_query_answered ? 1 : 0;
       cluster.insert_sessions(sessions_per_step, ProofLevel::kStrong);
       if (filter.lease.is_serving == expected) return true;
@@ -40,6 +41,7 @@ class OverloadedFilterTest : public testing::Test {
     return false;
   }
 
+  bool forwards_queries = true;
   TestCluster cluster{3, 4};
   TestNode& filter = start_cluster();
 };
@@ -92,6 +94,88 @@ TEST_F(OverloadedFilterTest, StaysInUseIfLateRepliesNameFiltersThatHaveDied) {
 TEST_F(OverloadedFilterTest, StaysInUseWhileItLacksNoSession) {
   delay_input(2s);
   EXPECT_FALSE(wait_for_serving(false, 5s, 0));
+}
+
+TEST_F(OverloadedFilterTest, StaysOutOnSlowLinksWithoutQueriesAndWithoutAReadyFilter) {
+  forwards_queries = false;
+  filter.received_bytes_per_second = 50'000;
+  ASSERT_TRUE(wait_for_serving(false, 2s, 500));
+  ASSERT_FALSE(wait_for_serving(true, 8s, 500));
+  for (const NodeId backup : {1, 2}) cluster.kill_node(backup);
+  EXPECT_FALSE(wait_for_serving(true, 3s, 0));
+}
+
+TEST_F(OverloadedFilterTest, ReturnsOnSlowLinksWithoutQueriesWhenTheOtherFiltersDie) {
+  forwards_queries = false;
+  filter.received_bytes_per_second = 50'000;
+  ASSERT_TRUE(wait_for_serving(false, 2s, 500));
+  ASSERT_FALSE(wait_for_serving(true, 8s, 500));
+  kill_other_filters();
+  EXPECT_TRUE(wait_for_serving(true, kDiscoveryTime, 0));
+}
+
+TEST_F(OverloadedFilterTest, RarelyChangesItsUpstreamWhileEveryLinkIsSlow) {
+  filter.received_bytes_per_second = 50'000;
+  ASSERT_TRUE(wait_for_serving(false, 2s, 500));
+  ASSERT_FALSE(wait_for_serving(true, 1s, 500));
+  const uint64_t change_count = filter.get_status().counters.upstream_changes;
+  ASSERT_FALSE(wait_for_serving(true, 6s, 500));
+  EXPECT_LE(filter.get_status().counters.upstream_changes - change_count, 3);
+}
+
+TEST_F(OverloadedFilterTest, LeavesTheOnlyUpstreamThatStaysSlow) {
+  filter.received_bytes_per_second = 50'000;
+  ASSERT_TRUE(wait_for_serving(false, 2s, 500));
+  ASSERT_FALSE(wait_for_serving(true, 2s, 500));
+  filter.received_bytes_per_second = 0;
+  cluster.get_extra_delay = [upstream = filter.get_status().upstream](NodeId source, NodeId target) {
+    return source == upstream && target == kFilter ? 150ms : 0ms;
+  };
+  for (int step = 0; step < 200; ++step) cluster.insert_sessions(1, ProofLevel::kStrong);
+  EXPECT_EQ(filter.lease.get_health(cluster.now), Health::kReady);
+}
+
+TEST_F(OverloadedFilterTest, StaysOutWithoutQueriesWhileEveryReplyIsLate) {
+  forwards_queries = false;
+  delay_input(150ms);
+  filter.drops_batches = true;
+  ASSERT_TRUE(wait_for_serving(false, 1500ms));
+  EXPECT_FALSE(wait_for_serving(true, 3s));
+  kill_other_filters();
+  EXPECT_TRUE(wait_for_serving(true, 600ms));
+}
+
+TEST_F(OverloadedFilterTest, StaysOutWithoutQueriesWhileLateRepliesHideItsLag) {
+  forwards_queries = false;
+  delay_input(1s);
+  ASSERT_TRUE(wait_for_serving(false, 3s));
+  for (const NodeId backup : {1, 2}) cluster.kill_node(backup);
+  EXPECT_FALSE(wait_for_serving(true, 4s));
+}
+
+TEST_F(OverloadedFilterTest, WithdrawsForALateFilterThatAVoterNamesAsInUse) {
+  forwards_queries = false;
+  cluster.get_extra_delay = [](NodeId source, NodeId target) {
+    return source > kFilter && target == kFilter ? 150ms : 0ms;
+  };
+  for (const NodeId id : kOtherFilters) cluster.get_node(id).routing.ready_routers = 0;
+  filter.drops_batches = true;
+  ASSERT_TRUE(wait_for_serving(false, 1s));
+  EXPECT_FALSE(wait_for_serving(true, 2s));
+}
+
+TEST(LargeOverloadedSiteTest, FilterWithTheHighestIdPollsOtherFiltersBeforeTrackers) {
+  constexpr NodeId kLastFilter = 21;
+  TestCluster cluster(3, kLastFilter - 2);
+  for (NodeId id = 3; id < 8; ++id) cluster.options.roster.nodes[id].kind = NodeKind::kNonVotingTracker;
+  cluster.start_all();
+  cluster.run_for(1s);
+  // No router has a `ready` session, as when an overload has ended every filter's lease.
+  for (NodeId id = 8; id <= kLastFilter; ++id) cluster.get_node(id).routing.ready_routers = 0;
+  TestNode& filter = cluster.get_node(kLastFilter);
+  filter.drops_batches = true;
+  for (int step = 0; step < 20; ++step) cluster.insert_sessions(1, ProofLevel::kStrong);
+  EXPECT_FALSE(filter.lease.is_serving);
 }
 
 }  // namespace

@@ -1,0 +1,60 @@
+#include "replication/health/late_replies.h"
+
+#include <algorithm>
+
+namespace seawall::replication {
+
+void LateReplies::record_replacement(NodeId source) {
+  if (find_named_filters(source).none()) return;
+  query_start_time_ = std::min(query_start_time_, clock_.get_now());
+  expiry_time_ = std::max(expiry_time_, clock_.get_now() + compute_timeout(source));
+  is_confirmed_ |= peers_.get_peer(source).answered_poll_time >= query_start_time_ + kDiscoveryTime;
+}
+
+void LateReplies::record_router_answer() {
+  if (has_evidence()) query_start_time_ = clock_.get_now();
+  is_confirmed_ = false;
+}
+
+void LateReplies::update_evidence(bool is_behind) {
+  if (is_behind && (is_confirmed_ ? find_named_filters().any() : clock_.get_now() < expiry_time_)) return;
+  query_start_time_ = Instant::max();
+  expiry_time_ = kNever;
+  is_confirmed_ = false;
+}
+
+/// Replies that wait behind batches arrive with gaps of up to their own delay.
+Duration LateReplies::compute_timeout(NodeId node) const {
+  return kPeerTimeout + std::min(peers_.get_peer(node).round_trip, kProgressTimeout);
+}
+
+bool LateReplies::is_heard(NodeId node) const {
+  return clock_.is_recent(peers_.get_peer(node).summary_time, compute_timeout(node));
+}
+
+NodeSet LateReplies::find_named_filters(NodeId source) const {
+  NodeSet filters;
+  if (peers_.is_voter(source)) filters = peers_.get_peer(source).site.used_filters.value_or(NodeSet());
+  if (peers_.is_filter(source)) filters.set(source, peers_.find_used_filters(compute_timeout(source)).test(source));
+  return filters.reset(peers_.get_local_id());
+}
+
+/// The newest evidence decides, so a filter that has answered after a voter and then fallen silent does not count.
+NodeSet LateReplies::find_named_filters() const {
+  NodeSet filters;
+  for (const NodeId filter : peers_.get_filters()) {
+    const auto is_witness = [&](NodeId node) {
+      return is_heard(node) && peers_.get_peer(node).answered_poll_time >= peers_.get_peer(filter).answered_poll_time &&
+             find_named_filters(node).test(filter);
+    };
+    filters.set(filter, is_witness(filter) || std::ranges::any_of(peers_.get_voters(), is_witness));
+  }
+  return filters;
+}
+
+NodeSet LateReplies::find_used_filters() const {
+  const auto is_answering = [this](NodeId voter) { return peers_.is_answering(voter); };
+  return is_confirmed_ && std::ranges::none_of(peers_.get_voters(), is_answering) ? find_named_filters() : NodeSet();
+}
+
+}  // namespace seawall::replication
