@@ -26,7 +26,8 @@ void Observer::follow_store() {
   if (std::exchange(tick_, store_.get_state().clock.tick) != store_.get_state().clock.tick || is_new_table ||
       !store_.is_verified()) {
     tick_time_ = std::clamp(tick_time_ + kLocalTickDuration, clock_.get_now() - kTickCreditMax, clock_.get_now());
-    local_.report.progress.reset();
+    // The new horizon may have expired a session that had a packet since the report, and other nodes drop it now.
+    if (std::exchange(local_.report.progress, std::nullopt)) collect_time_ = kNever;
   }
   if (std::exchange(resubmission_count_, store_.get_resubmission_count()) != store_.get_resubmission_count()) {
     resubmission_time_ = clock_.get_now();

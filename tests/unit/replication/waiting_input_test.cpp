@@ -76,24 +76,40 @@ TEST_F(WaitingInputTest, HitAtANodeWithoutALinkToThePrimaryRevivesNoSession) {
   EXPECT_FALSE(wait_for_session(3s));
 }
 
+class LastTickTest : public WaitingInputTest {
+ protected:
+  /// A filter forwards a packet after its report for the session's last tick. Returns for how long another filter then
+  /// lacks the session.
+  Duration measure_gap(Duration report_age) {
+    ++entry.key.remote_port;
+    tracker = &cluster.get_node(tracker_id);
+    establish_session();
+    tracker = &cluster.get_node(5);
+    const Tick active_until = cluster.get_node(0).table.find(entry.key).value().entry.value.active_until;
+    EXPECT_TRUE(cluster.run_until([&] { return tracker->table.get_clock().horizons[0] + 1 == active_until; }));
+    // The tick waits for this filter alone.
+    cluster.get_node(3).are_workers_running = false;
+    cluster.run_for(275ms + report_age);
+    observe_packet(0);
+    cluster.get_node(3).are_workers_running = true;
+    Duration gap{};
+    for (int step = 0; step < 300; ++step) {
+      cluster.run_for(1ms);
+      const auto session = cluster.get_node(4).table.find(entry.key);
+      if (!session || !session->is_live) gap += 1ms;
+    }
+    return gap;
+  }
+};
+
+TEST_F(LastTickTest, PacketAfterTheReportRestoresItsSessionWithinOneCommit) {
+  for (const Duration report_age : {10ms, 40ms, 70ms}) EXPECT_LE(measure_gap(report_age), 10ms);
+}
+
 // A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
-TEST_F(WaitingInputTest, PacketAfterTheLastReportKeepsItsSessionOnEveryNode) {
-  establish_session();
-  const SessionValue value = tracker->table.find(entry.key).value().entry.value;
-  ASSERT_TRUE(cluster.run_until([&] { return tracker->table.get_clock().horizons[0] + 1 == value.active_until; }));
-  // The tick now waits for this filter alone.
-  TestNode& filter = cluster.get_node(3);
-  filter.are_workers_running = false;
-  cluster.run_for(400ms);
-  observe_packet(0);
-  tracker->send_delay = 50ms;
-  filter.are_workers_running = true;
-  const auto has_expired = [&] {
-    const auto session = cluster.get_node(4).table.find(entry.key);
-    return !session || !session->is_live;
-  };
-  const bool is_dropped_elsewhere = cluster.run_until(has_expired, 500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_dropped_elsewhere), "is_dropped_elsewhere");
+TEST_F(LastTickTest, PacketAfterTheReportKeepsItsSessionOnEveryNode) {
+  const Duration gap = measure_gap(40ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gap, Duration{}), "gap");
 }
 
 // The tracker is no member when its worker takes a packet, and is paused before the look-up.
