@@ -140,3 +140,76 @@ def test_a_slow_run_does_not_undo_a_later_one(cluster, panel):
     panel.edit_reply = run_later_sync
     assert "since they were read" in sync_panel(cluster, panel, expected_exit_code=1).stderr
     assert list_servers(cluster)["00000001.panel"][1] == {SERVER: list_services(3000)}
+
+
+def send_server_request(cluster, method: str, path: str, body: dict | None = None) -> dict:
+    status, text = cluster.send_admin_request("tracker-1", method, f"/v1/servers/{path}", body)
+    assert status == 200, text
+    return json.loads(text)
+
+
+def test_a_server_that_the_panel_has_keeps_its_ports_and_rules(cluster, panel):
+    panel.put_server(1, f"{SERVER}:1000")
+    panel.put_server(2, f"{SERVER}:2000", user=2)
+    panel.put_server(3, "10.0.0.5:3000", alias=OTHER_ADDRESS)
+    panel.put_server(4, f"{SERVER}:4000")
+    sync_panel(cluster, panel)
+    expected_servers = list_servers(cluster)
+    rule_paths = [f"0000000{index}.panel/rules" for index in (2, 3, 4)]
+    for path in rule_paths:
+        send_server_request(cluster, "PUT", path, {"rules": [{"action": "deny", "source": ["192.0.2.0/24"]}]})
+
+    # An older server claims a held port, an alias is no longer an address, and a server moves to a held port.
+    panel.put_server(1, f"{SERVER}:1000", f"{SERVER}:2000")
+    panel.put_server(3, "10.0.0.5:3000", alias="play.example.com")
+    panel.put_server(4, f"{SERVER}:2000")
+    assert "00000001.panel lacks the ports that stay with" in sync_panel(cluster, panel).stderr
+    assert list_servers(cluster) == expected_servers
+    assert [len(send_server_request(cluster, "GET", path)["rules"]) for path in rule_paths] == [1, 1, 1]
+
+    # The former owner must not control a port that the panel has given to another server.
+    panel.put_server(5, f"{OTHER_ADDRESS}:3000", user=5)
+    assert "Removing 00000003.panel" in sync_panel(cluster, panel).stderr
+    assert list_servers(cluster)["00000005.panel"] == ("user-5.panel", {OTHER_ADDRESS: list_services(3000)})
+
+
+def test_the_settings_of_the_operator_stay(cluster, panel):
+    cluster.push_rules('[[protected]]\nprefix = "198.51.100.0/24"\n[limits.large]\nflows_per_second = 5000\n')
+    panel.put_server(1, f"{SERVER}:27015", f"{OTHER_ADDRESS}:27015")
+    panel.put_server(2, f"{SERVER}:1000", f"{SERVER}:1005", egg=3)
+    options = ("--profile", "3=udp:source", "--host-service", "tcp/22-23")
+    sync_panel(cluster, panel, *options)
+    for name, addresses in {
+        "node-1": [
+            {"address": SERVER, "services": ["tcp/22@long", "tcp/23", "tcp/2022@long", "tcp/8080"]},
+            {"address": OTHER_ADDRESS, "services": ["tcp/22-23", "tcp/2022", "tcp/8080"]},
+        ],
+        "00000001": [
+            {"address": SERVER, "services": ["tcp/27015", "udp/27015:source@long"]},
+            {"address": OTHER_ADDRESS, "services": list_services(27015), "limits": "large"},
+        ],
+        "00000002": [{"address": SERVER, "services": ["tcp/1000", "tcp/1005@long", "udp/1000:enet", "udp/1005"]}],
+    }.items():
+        send_server_request(cluster, "PUT", f"{name}.panel", {"addresses": addresses})
+    assert json.loads(sync_panel(cluster, panel, *options, "--json").stdout)["changed"] is False
+
+    panel.put_server(2, f"{OTHER_ADDRESS}:2000", f"{OTHER_ADDRESS}:2005", egg=3)
+    sync_panel(cluster, panel, *options)
+    assert list_servers(cluster)["00000002.panel"][1] == {
+        OTHER_ADDRESS: ["tcp/2000", "tcp/2005@long", "udp/2000:enet", "udp/2005"]
+    }
+
+
+def test_a_full_address_stops_no_other_server(cluster, panel):
+    for server_id in range(2, 514):
+        panel.put_server(server_id, f"{SERVER}:{20000 + server_id}")
+    panel.put_server(999, f"{OTHER_ADDRESS}:1000")
+    assert f"{513:08x}.panel lacks ports at {SERVER}" in sync_panel(cluster, panel).stderr
+    expected_servers = list_servers(cluster)
+    assert len(expected_servers) == 512 and f"{999:08x}.panel" in expected_servers
+
+    # Neither an older server nor one that moves there displaces a listed one.
+    panel.put_server(1, f"{SERVER}:1000")
+    panel.put_server(999, f"{SERVER}:1001")
+    sync_panel(cluster, panel)
+    assert list_servers(cluster) == expected_servers

@@ -31,7 +31,8 @@ struct PanelEdit {
 /// Returns the identifiers of the panel's servers that `spec` lists.
 std::set<std::string> list_panel_identifiers(const rules::Spec& spec, const std::string& panel_name);
 
-/// Returns the smallest edit after which the panel's part of `spec` has exactly `servers`.
+/// Returns the smallest edit after which the panel's part of `spec` follows `servers`. A listed server that `servers`
+/// lacks is deleted, so the caller must have confirmed that it is gone.
 PanelEdit plan_panel_edit(const rules::Spec& spec, const PanelMapping& mapping, std::span<const PanelServer> servers,
                           const PanelNodePorts& node_ports);
 
