@@ -16,7 +16,6 @@ std::span<const Verdict> Filter::classify_batch(std::span<const ByteView> datagr
                         context.rules == nullptr ? kEmptyScreen : context.rules->get_header_screen());
   batch_.look_up_sessions(session_cache_,
                           context.observer_mode);  // In bypass too: the packets keep their sessions alive.
-  if (batch_.has_fragments) prefetch_fragment_sources(Fragment::kLater);
   const std::span<Verdict> verdicts(batch_.verdicts.data(), datagrams.size());
   if (context.local_bypass) {
     std::ranges::fill(verdicts, Verdict{Reason::kLocalBypass});

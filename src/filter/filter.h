@@ -139,8 +139,6 @@ class Filter {
 
   // Fragments. The stages above classify a first one like any packet, and never see a later one.
 
-  /// Prefetches the cells of the AddressIndex for the undropped fragments of one kind.
-  void prefetch_fragment_sources(Fragment fragment) const;
   /// Passes the batch's fragments through the FragmentBuffer, and returns the verdicts of the rebuilt batch.
   std::span<const Verdict> hold_fragments(const BatchContext& context);
   /// Applies what needs no first fragment.

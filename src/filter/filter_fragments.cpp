@@ -9,13 +9,12 @@ namespace {
 /// A fragment with a lower TTL might expire behind the filter, and leave its datagram incomplete at the server.
 constexpr uint8_t kFragmentTtlMin = 4;
 
-/// It has no branch, because first and later fragments alternate unpredictably.
-IndexList find_forwarded_fragments(const PacketBatch& batch, auto is_selected) {
+IndexList find_forwarded_fragments(const PacketBatch& batch) {
   IndexList indexes;
   uint16_t* end = indexes.get_end();
   for (size_t index = 0; index < batch.datagrams.size(); ++index) {
     *end = static_cast<uint16_t>(index);
-    end += to_opaque_count(is_selected(batch.headers[index].fragment)) &
+    end += to_opaque_count(batch.headers[index].fragment != Fragment::kNone) &
            to_opaque_count(batch.verdicts[index].is_forwarded());
   }
   indexes.set_end(end);
@@ -24,20 +23,15 @@ IndexList find_forwarded_fragments(const PacketBatch& batch, auto is_selected) {
 
 }  // namespace
 
-[[gnu::noinline]] void Filter::prefetch_fragment_sources(Fragment fragment) const {
-  for (const size_t index :
-       find_forwarded_fragments(batch_, [fragment](Fragment other) { return other == fragment; })) {
+std::span<const Verdict> Filter::hold_fragments(const BatchContext& context) {
+  rebuilt_batch_.clear();
+  const IndexList fragments = find_forwarded_fragments(batch_);
+  for (const size_t index : fragments) {
     const auto [source, destination] = batch_.get_addresses(index);
     state_.address_index.prefetch(state_.address_index.hash_pair(source, destination));
   }
-}
-
-std::span<const Verdict> Filter::hold_fragments(const BatchContext& context) {
-  rebuilt_batch_.clear();
-  prefetch_fragment_sources(Fragment::kFirst);
   size_t copied_count = 0;
-  for (const size_t index :
-       find_forwarded_fragments(batch_, [](Fragment fragment) { return fragment != Fragment::kNone; })) {
+  for (const size_t index : fragments) {
     Verdict& verdict = batch_.verdicts[index];
     Packet packet{};
     parse_datagram(batch_.datagrams[index], packet);

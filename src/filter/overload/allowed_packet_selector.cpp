@@ -12,25 +12,30 @@ using rules::RuleBits;
   const RuleBits allow_bits = screen.get_allow_bits();
   const HeaderScreen::AddressBits address_bits = screen.get_other_address_bits();
   const rules::PrefixMap& destinations = rules.get_other_rules().get_destinations();
-  IndexList candidates;
-  uint16_t* candidate_end = candidates.get_end();
-  for (const uint16_t index : batch_.misses) {
-    const PacketHeader& header = batch_.headers[index];
-    RuleBits bits = allow_bits;
-    if ((allow_bits & address_bits.destination) != 0) {
-      bits &=
-          ~address_bits.destination | -to_opaque_count(destinations.may_contain(batch_.get_addresses(index).second));
-    }
-    if (bits == 0) continue;  // A flood has few targets, so this is predictable.
-    // The screen knows nothing about the content of fragments and of packets without ports.
-    if (header.kind <= HeaderScreen::kUdpKind) bits &= screen.screen_content(header.kind, header.payload_byte);
-    if (header.fragment != Fragment::kLater)
-      bits &= screen.screen_ports(batch_.get_source_port(index), batch_.get_destination_port(index));
-    rule_bits_[index] = bits;
-    *candidate_end = index;
-    candidate_end += to_opaque_count(bits != 0);
+  IndexList candidates = batch_.misses;
+  if ((allow_bits & ~address_bits.destination) == 0) {
+    // It has no branch, because the families alternate unpredictably. Packets without ports look like IPv6.
+    candidates.remove_if([this, &blocks = destinations.get_ipv4_blocks()](size_t index) {
+      return (to_opaque_count(batch_.keys[index].is_ipv6()) |
+              to_opaque_count(blocks.may_have_value(batch_.get_destination_digest(index)))) == 0;
+    });
   }
-  candidates.set_end(candidate_end);
+  candidates.remove_if([&](size_t index) {
+    // The screen knows nothing about the content of fragments and of packets without ports.
+    const PacketHeader& header = batch_.headers[index];
+    const RuleBits content_bits = screen.screen_content(header.kind, header.payload_byte) |
+                                  -to_opaque_count(header.kind > HeaderScreen::kUdpKind);
+    const RuleBits port_bits = screen.screen_ports(batch_.get_source_port(index), batch_.get_destination_port(index)) |
+                               -to_opaque_count(header.fragment == Fragment::kLater);
+    return (rule_bits_[index] = allow_bits & content_bits & port_bits) == 0;
+  });
+  if ((allow_bits & address_bits.destination) != 0) {
+    candidates.remove_if([&](size_t index) {
+      rule_bits_[index] &=
+          ~address_bits.destination | -to_opaque_count(destinations.may_contain(batch_.get_addresses(index).second));
+      return rule_bits_[index] == 0;
+    });
+  }
   if ((allow_bits & address_bits.source) == 0) return candidates;
   const rules::PrefixMap& sources = rules.get_other_rules().get_sources();
   candidates.remove_if([&](size_t index) {

@@ -85,6 +85,7 @@ void LoadShedder::shed_misses(const BatchContext& context) {
     select_by_service(context);
     if (context.overload_level < OverloadLevel::kQuietServicesOnly) select_by_flow(context);
   }
+  if (batch_.has_fragments) select_session_fragments(portless);
   if (!portless.empty()) select_portless_packets(portless, context);
   collect_kept_packets();
 }
@@ -258,20 +259,34 @@ inline bool LoadShedder::select_miss(const ServiceCounter& counter, uint32_t sam
   return flood_selector_.select_packet(count, sample_period);
 }
 
+[[gnu::noinline]] void LoadShedder::select_session_fragments(IndexList& portless) {
+  constexpr size_t kDistance = 8;  // Each prefetch loads two lines, and the processor drops those that it cannot start.
+  const AddressIndex& address_index = state_.address_index;
+  IndexList fragments;
+  portless.move_if(fragments, [this](size_t index) { return batch_.headers[index].fragment == Fragment::kLater; });
+  PerPacket<uint64_t> pair_hashes;
+  for (size_t position = 0; position < fragments.size() + kDistance; ++position) {
+    if (position < fragments.size()) {
+      const auto [source, destination] = batch_.get_addresses(fragments[position]);
+      address_index.prefetch(pair_hashes[position] = address_index.hash_pair(source, destination));
+    }
+    if (position < kDistance) continue;
+    const size_t index = fragments[position - kDistance];
+    address_index.find(pair_hashes[position - kDistance]) == PairLevel::kNone ? portless.append(index)
+                                                                              : keep_packet(index);
+  }
+}
+
 [[gnu::noinline]] void LoadShedder::select_portless_packets(const IndexList& indexes, const BatchContext& context) {
   for (const uint16_t index : indexes) {
     const PacketHeader& header = batch_.headers[index];
     const Address destination = get_destination(index);
     const rules::CompiledPrefix* prefix = header.is_valid() ? context.rules->find_prefix(destination) : nullptr;
-    const auto may_have_session = [&] {
-      return header.fragment == Fragment::kLater &&
-             state_.address_index.find(batch_.get_addresses(index).first, destination) != PairLevel::kNone;
-    };
     const auto find_counter = [&] {
       const uint32_t server_index = context.rules->find_server(*prefix, destination).index;
       return ServiceCounter{&miss_counters_.locate_record(server_index), index, MissCounters::kPortlessIndex};
     };
-    if (!is_enforced(prefix) || may_have_session() || select_miss(find_counter(), 1)) keep_packet(index);
+    if (!is_enforced(prefix) || select_miss(find_counter(), 1)) keep_packet(index);
   }
 }
 

@@ -48,6 +48,8 @@ class LoadShedder {
   /// For the last level: keeps the packets of quiet addresses.
   void select_by_address();
   void credit_hit(const ServiceCounter& counter);
+  /// Keeps the later fragments from addresses with a session, and removes them from `portless`.
+  void select_session_fragments(IndexList& portless);
   void select_portless_packets(const IndexList& indexes, const BatchContext& context);
   /// Keeps the unselected_ packets that belong to admitted flows or are retries, and records the other attempts.
   void select_by_flow(const BatchContext& context);

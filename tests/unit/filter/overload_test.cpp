@@ -392,6 +392,15 @@ TEST_F(OverloadTest, ShedsNoPacketOfAnAllowedSourceAtAFloodedService) {
   EXPECT_GT(send_flood(50ms, make_packet)[Reason::kOverload], 85'000);
 }
 
+TEST_F(OverloadTest, ShedsNoPacketThatARuleAllowsForItsDestination) {
+  push_rules("[[rule]]\naction = 'allow'\ndestination = '203.0.113.10'\nprotocol = 'udp'\ndestination_port = 22");
+  context.overload_level = OverloadLevel::kSessionsOnly;
+  for (uint16_t port = 5000; port < 5050; ++port) {
+    EXPECT_GT(send_flood(1ms)[Reason::kOverload], 1900);
+    ASSERT_EQ(get_reason(make_udp(kPlayer, port, kServer, 22)), Reason::kAllowRule);
+  }
+}
+
 TEST_F(OverloadTest, AdmitsUnknownClientsOfTheFloodedServiceByTheirRetries) {
   std::set<uint32_t> admitted_clients;
   for (int attempt = 0; attempt < 6; ++attempt) {
