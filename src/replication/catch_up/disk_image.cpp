@@ -103,10 +103,10 @@ void ImageWriter::advance_images() {
 }
 
 ImageState ImageWriter::compute_state() const {
-  if (committed_ && environment_.get_disk_queued_bytes() <= kLogQueuedBytesMax) return ImageState::kCommitted;
+  if (committed_) return ImageState::kCommitted;
   const bool is_progressing = clock_.is_recent(std::max(urgent_since_, partition_time_), kStallTimeout) &&
                               clock_.is_recent(urgent_since_, kPendingImageTimeout);
-  const bool is_pending = !committed_ && clock_.has_elapsed(failure_time_, kPendingImageTimeout) && is_progressing &&
+  const bool is_pending = clock_.has_elapsed(failure_time_, kPendingImageTimeout) && is_progressing &&
                           peers_.is_voter(peers_.get_local_id());
   return is_pending ? ImageState::kPending : ImageState::kUnavailable;
 }

@@ -114,6 +114,15 @@ TEST_F(DurabilityTest, RestartedVotersWithStalledDisksEstablishSessions) {
   EXPECT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
 }
 
+TEST_F(DurabilityTest, SlowDisksWithImagesDelayNoInsertWhileAnotherVoterWritesItsImage) {
+  const NodeId restarted = cluster.get_primary() == 1 ? 2 : 1;
+  for (const NodeId id : kVoters) cluster.get_node(id).disk_queued_bytes = size_t{64} << 20;
+  start_from_image(restarted).disk_queued_bytes = size_t{8} << 20;
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1) << round;
+  }
+}
+
 TEST_F(DurabilityTest, FlushReplacesAnImageThatHasJustFailed) {
   TestNode& voter = cluster.get_node(0);
   const ImageId failed_image = voter.get_image_id();
