@@ -50,12 +50,24 @@ void Primary::advance_log(const SessionLimits* limits) {
   sequencer_.append_batch(std::move(records));
 }
 
+/// Submissions go only to the primary, so the site of a voter that only `backup` hears establishes no session.
+bool Primary::is_better_connected(NodeId backup) const {
+  const SiteHealth& site = peers_.get_peer(backup).site;
+  const auto is_heard_only_there = [&](NodeId voter) {
+    return !peers_.get_sites().is_local(voter) && !peers_.is_reachable(voter) && site.usable_trackers.test(voter);
+  };
+  return std::ranges::any_of(peers_.get_voters(), is_heard_only_there) &&
+         site.serving_filter_count >= peers_.get_peer(peers_.get_local_id()).site.serving_filter_count;
+}
+
 bool Primary::hand_over() {
   const auto successor = std::ranges::find_if(peers_.get_voters(), [this](NodeId voter) {
     const Summary& summary = peers_.get_peer(voter).summary;
     return is_backup(voter) && peers_.is_reachable(voter) && summary.is_intact && !summary.is_draining;
   });
-  if (!local_.summary.is_draining || successor == peers_.get_voters().end()) {
+  const bool has_successor = successor != peers_.get_voters().end();
+  if (!has_successor || !is_better_connected(*successor)) best_connected_time_ = clock_.get_now();
+  if (!has_successor || (!local_.summary.is_draining && clock_.is_recent(best_connected_time_, kStallTimeout))) {
     hand_over_time_ = kNever;
     return false;
   }

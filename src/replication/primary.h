@@ -31,7 +31,8 @@ class Primary {
 
  private:
   [[nodiscard]] bool is_backup(NodeId voter) const;
-  /// Returns true if this node is draining and has a successor, in which case it appends nothing more.
+  [[nodiscard]] bool is_better_connected(NodeId backup) const;
+  /// Returns true if this node has a successor, and is draining or worse connected. It then appends nothing more.
   bool hand_over();
 
   Clock& clock_;
@@ -46,6 +47,8 @@ class Primary {
   RequestServer requests_;
   /// When this node sent the last poll that a backup answered as a follower.
   Instant confirmation_time_;
+  /// The last time at which no backup was better connected.
+  Instant best_connected_time_ = clock_.get_now();
   Instant hand_over_time_ = kNever;
 };
 

@@ -71,7 +71,10 @@ void Replica::Parts::dispatch(NodeId source, const Message& message, ByteView en
           [&](const PreVoteAnswer& answer) { view_change_initiator.handle_pre_vote_answer(source, answer); },
           [&](const Fence& fence) { view_change_responder.handle_fence(source, fence); },
           [&](const FenceAnswer& answer) { view_change_initiator.handle_fence_answer(source, answer); },
-          [&](const HandOver& hand_over) { view_change_initiator.handle_hand_over(hand_over); },
+          [&](const HandOver& hand_over) {
+            view_change_responder.handle_hand_over(hand_over);
+            view_change_initiator.handle_hand_over(hand_over);
+          },
           [&](const SnapshotRequest& request) { snapshot_donor.handle_request(source, request); },
           [&](const SnapshotStart& start) { snapshot_loader.handle_start(source, start); },
           [&](const SnapshotPart& part) { snapshot_loader.handle_part(source, part); },

@@ -22,8 +22,14 @@ bool ViewChangeResponder::must_protect_image() const {
          std::ranges::none_of(peers_.get_roster().nodes, is_surviving_holder);
 }
 
+void ViewChangeResponder::handle_hand_over(const HandOver& hand_over) {
+  if (hand_over.view == view_.get_fence()) hand_over_time_ = clock_.get_now();
+}
+
 void ViewChangeResponder::handle_pre_vote(NodeId source, const PreVote& pre_vote) {
   if (!may_answer()) return;
+  // A voter that did not hear the primary is already asking, and would win against the chosen successor.
+  if (source != peers_.get_local_id() && clock_.is_recent(hand_over_time_, kLeaderTimeout)) return;
   if (peers_.is_voter(peers_.get_local_id()) && view_.find_leader()) return;
   outbox_.send(source, PreVoteAnswer{local_.summarize(), pre_vote.send_time});
 }

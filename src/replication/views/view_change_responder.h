@@ -19,6 +19,7 @@ class ViewChangeResponder {
  public:
   explicit ViewChangeResponder(Core& core);
 
+  void handle_hand_over(const HandOver& hand_over);
   void handle_pre_vote(NodeId source, const PreVote& pre_vote);
   void handle_fence(NodeId source, const Fence& fence);
   void update_intact_state();
@@ -40,6 +41,7 @@ class ViewChangeResponder {
   std::optional<Version> confirmed_version_;
   View confirmed_fence_;
   uint64_t generation_ = 0;
+  Instant hand_over_time_ = kNever;  ///< When a primary last chose this node as its successor.
   Instant generation_time_ = kNever;
 };
 

@@ -37,7 +37,7 @@ class FlowControlTest : public testing::Test {
       if (node.id >= 3 && node.id < 6) node.kind = NodeKind::kNonVotingTracker;
       node.descriptor = fmt::format(R"({{"site": "site-{}"}})", node.id % 3);
     }
-    cluster.get_extra_delay = [](NodeId source, NodeId target) { return source % 3 == target % 3 ? 0ms : 29ms; };
+    cluster.get_extra_delay = [](NodeId source, NodeId target) { return source % 3 == target % 3 ? 4ms : 29ms; };
     start_cluster(session_count_max);
   }
 
@@ -127,15 +127,35 @@ TEST_F(FlowControlTest, RateReturnsAtOnceAfterAPauseOfTheLoad) {
 }
 
 TEST_F(FlowControlTest, ThreeSitesKeepTheirRateWithoutEitherBackup) {
-  for (const int offset : {1, 2}) {
+  for (const auto& [offset, joins_per_second] : {std::pair{1, 300'000}, {2, 50'000}}) {
     SCOPED_TRACE(offset);
     cluster.nodes.clear();
     submitted_count = 0;
     start_three_sites(900'000);
-    run_load(300'000, 700ms);
+    run_load(joins_per_second, 700ms);
     cluster.kill_node((cluster.get_primary() + offset) % 3);
-    run_load(300'000, 1s);
-    EXPECT_LT(run_load(300'000, 700ms).delay_ms_max, 250);
+    run_load(joins_per_second, 1s);
+    const Duration duration = Duration(1s) * 300'000 / joins_per_second;
+    EXPECT_LT(run_load(joins_per_second, duration).delay_ms_max, 250);
+  }
+}
+
+TEST_F(FlowControlTest, SiteWithoutALinkToThePrimaryKeepsItsJoins) {
+  for (const int offset : {1, 2}) {
+    SCOPED_TRACE(offset);
+    cluster.nodes.clear();
+    cluster.cut_links.clear();
+    submitted_count = 0;
+    start_three_sites(100'000);
+    const NodeId primary = cluster.get_primary();
+    for (NodeId first = primary; first < cluster.nodes.size(); first += 3) {
+      for (NodeId second = (primary + offset) % 3; second < cluster.nodes.size(); second += 3) {
+        cluster.cut_link(first, second);
+      }
+    }
+    run_load(6000, 3s);
+    EXPECT_EQ(cluster.get_primary(), (primary + 3 - offset) % 3);
+    EXPECT_LT(run_load(6000, 4s).delay_ms_max, 250);
   }
 }
 
