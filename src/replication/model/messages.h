@@ -213,6 +213,7 @@ struct Submit {
   uint64_t nonce = 0;
   SubmitKind kind = SubmitKind::kRefresh;
   ByteView entries;
+  Version4Field<Duration> age;  ///< Of inserts: the time since the tracker confirmed the first flow.
 };
 
 struct SubmitResult {

@@ -87,10 +87,11 @@ void Sequencer::handle_submit(NodeId source, const Submit& submit) {
     if (&queue != &refreshes_) counters_.refused_queue_full += entry_count;
     return outbox_.send(source, SubmitResult{.nonce = submit.nonce});
   }
+  const Duration age = std::clamp(submit.age.value_or(Duration{}), Duration{}, kProgressTimeout);
   queue.entry_count += entry_count;
   queue.submits.push_back({source, submit.nonce, submit.kind, entry_count,
                            Bytes(submit.entries.begin(), submit.entries.end()), reporters_.at(source), clock_.get_now(),
-                           store_.get_state().clock.tick, clock_.get_now() + kProgressTimeout});
+                           store_.get_state().clock.tick, clock_.get_now() - age + kProgressTimeout});
 }
 
 /// A tracker gives up an insert at the same deadline. It also knows whether a waiting insert could revive a session, so

@@ -105,7 +105,9 @@ void Submitter::update_path(NodeId primary) {
 void Submitter::send_entries(NodeId primary, Pending& pending) {
   remove_covered_refreshes(pending);
   const Submission& submission = pending.submission;
-  outbox_.send(primary, Submit{pending.nonce, submission.kind, submission.entries});
+  Submit submit{pending.nonce, submission.kind, submission.entries};
+  if (submission.kind != SubmitKind::kRefresh) submit.age = clock_.get_now() - submission.origin_time;
+  outbox_.send(primary, submit);
   pending.awaits_result = true;
   pending.send_time = clock_.get_now();
   if (!path_) return;

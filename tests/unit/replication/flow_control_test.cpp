@@ -148,8 +148,8 @@ TEST_F(FlowControlTest, SiteWithoutALinkToThePrimaryKeepsItsJoins) {
     submitted_count = 0;
     start_three_sites(100'000);
     const NodeId primary = cluster.get_primary();
-    for (NodeId first = primary; first < cluster.nodes.size(); first += 3) {
-      for (NodeId second = (primary + offset) % 3; second < cluster.nodes.size(); second += 3) {
+    for (size_t first = primary; first < cluster.nodes.size(); first += 3) {
+      for (size_t second = (primary + offset) % 3; second < cluster.nodes.size(); second += 3) {
         cluster.cut_link(first, second);
       }
     }
@@ -201,6 +201,18 @@ TEST_F(FlowControlTest, RefreshesFollowFiltersThatAreAllDegraded) {
   const uint64_t filter_count = count_changes(cluster.get_node(3)) - initial_filter_count;
   EXPECT_GT(filter_count, 10'000);
   EXPECT_LT(count_changes(primary) - initial_count, filter_count + 20'000);
+}
+
+TEST_F(FlowControlTest, NoInsertIsSequencedAfterItsDeadline) {
+  start_cluster(500'000);
+  limit_filter_rate(10'000);
+  const TestNode& primary = cluster.get_node(cluster.get_primary());
+  run_load(60'000, 4s);
+  cluster.run_for(kProgressTimeout + 50ms);
+  const uint64_t session_count = primary.table.get_counts().total;
+  EXPECT_GT(session_count, 35'000);
+  cluster.run_for(2s);
+  EXPECT_EQ(primary.table.get_counts().total, session_count);
 }
 
 TEST_F(FlowControlTest, WaitingInsertsAreNotResent) {
