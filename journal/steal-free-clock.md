@@ -25,5 +25,9 @@ Steal time that is older than 50 ms proves nothing, and rounding is carried over
 | A real-time and a normal thread on one core | 3.5 s | 5 ms |
 | Declared stalls of 5 to 100 ms, 30% of the time, through `primary-failure` and the independent fault check | 205 s | 60 s; all 72 tests passed |
 
+**What failed.** A first run of 145 tests under declared stalls failed seven. One record was written only after its core was free, and later the
+reader lost its position in a half-written record, so the clock counted those stalls. The first excuse for the tests on the kernel's clock was met by
+nearly every run; see [the independent check](steal-free-clock-check.md). Its replacement also accepts 5% steal for 5 s, which the check did not name.
+
 **Not covered.** A host that is merely slow; stalls that it does not report as steal, such as its own page faults; and a core that waits for a
 lock which another worker's stolen core holds.

@@ -45,4 +45,4 @@ def test_agents_carry_players_and_a_flood_through_a_power_loss(tmp_path: Path) -
     with contextlib.ExitStack() as cleanup:
         report = AgentSite(tmp_path, cleanup, 3, 3).run_lab(tmp_path / "scenario.toml")
     assert report["outcome"] == "passed"
-    assert report["filters_in_use"]["removal_count"] >= 1
+    assert report["filters_in_use"]["removal_count"] == 1

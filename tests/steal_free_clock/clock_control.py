@@ -8,25 +8,17 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from steal_time import StealMonitor, read_steal_seconds
 
 CLOCK_VARIABLE = "SEAWALL_STEAL_FREE_CLOCK"
 PROGRAM = Path(__file__).parents[2] / os.environ.get("SEAWALL_BUILD_DIRECTORY", "build") / "with-steal-free-clock"
 IS_SUSPENDED, SUSPENDED_CPU_COUNT, CPU_COUNT, LAG_NS = range(4)  # The first members of SharedClock.
 REPORTED_SECONDS_MIN = 0.5
-# A known issue of the README: a stall of this length withdraws a filter.
-HARMFUL_STEAL_SECONDS_MIN = 0.04
 
 
 def get_clock_command() -> list[str]:
     """Returns a prefix for a command. A sanitizer's build lacks the program."""
     return [str(PROGRAM)] if PROGRAM.exists() else []
-
-
-def read_steal_seconds() -> float:
-    """Returns the sum over this process's cores."""
-    names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
-    rows = map(str.split, Path("/proc/stat").read_text().splitlines())
-    return sum(int(row[8]) for row in rows if row[0] in names) / os.sysconf("SC_CLK_TCK")
 
 
 class Clock:
@@ -56,7 +48,8 @@ class ClockPlugin:
         """Removes the lag unless a module's fixture may be running, because file times and Go programs ignore it."""
         uses_kernel_clock = item.get_closest_marker("kernel_clock") is not None
         if self.clock is not None:
-            if uses_kernel_clock or item.path != self.module_path or "@" not in item.nodeid:
+            has_module_fixture = item.get_closest_marker("xdist_group") is not None
+            if uses_kernel_clock or item.path != self.module_path or not has_module_fixture:
                 self.clock.set_suspended(True)
             self.clock.set_suspended(uses_kernel_clock)
             self.start_lag_seconds = self.clock.get_lag_seconds()
@@ -66,10 +59,13 @@ class ClockPlugin:
     @pytest.hookimpl(hookwrapper=True, trylast=True)
     def pytest_runtest_call(self, item: pytest.Item) -> Generator[None, Any, None]:
         """Expects a `kernel_clock` test to fail after a stall. The same test on the steal-free clock has no excuse."""
-        has_failed = (yield).excinfo is not None
-        steal_seconds = read_steal_seconds() - self.start_steal_seconds
-        if has_failed and item.get_closest_marker("kernel_clock") and steal_seconds >= HARMFUL_STEAL_SECONDS_MIN:
-            item.add_marker(pytest.mark.xfail(raises=AssertionError, reason=f"{steal_seconds:.2f} s of steal time"))
+        if item.get_closest_marker("kernel_clock") is None:
+            yield
+            return
+        with StealMonitor() as monitor:
+            has_failed = (yield).excinfo is not None
+        if has_failed and (reason := monitor.find_harmful_steal()):
+            item.add_marker(pytest.mark.xfail(raises=AssertionError, reason=reason))
 
     @pytest.hookimpl(hookwrapper=True)
     def pytest_runtest_makereport(self, item: pytest.Item) -> Generator[None, Any, None]:

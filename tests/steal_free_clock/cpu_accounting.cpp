@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdlib>
+#include <sstream>
 #include <stdexcept>
 #include <string>
 #include <thread>
@@ -44,11 +45,14 @@ StealAccount::StealAccount(int cpu) : cpu_(cpu) {
 }
 
 int64_t StealAccount::read_steal_ns() {
-  int cpu = 0;
-  double start_seconds = 0;
-  double end_seconds = 0;
-  char comma = 0;
-  while (has_declared_stalls() && declared_stalls_ >> cpu >> comma >> start_seconds >> comma >> end_seconds) {
+  for (std::string text; has_declared_stalls() && std::getline(declared_stalls_, text);) {
+    partial_record_ += text;
+    if (declared_stalls_.eof()) break;  // An append that crosses a page becomes visible in two parts.
+    int cpu = -1;
+    double start_seconds = 0;
+    double end_seconds = 0;
+    char comma = 0;
+    std::istringstream(std::exchange(partial_record_, {})) >> cpu >> comma >> start_seconds >> comma >> end_seconds;
     if (cpu == cpu_) declared_ns_ += static_cast<int64_t>((end_seconds - start_seconds) * kSecondNs);
   }
   declared_stalls_.clear();

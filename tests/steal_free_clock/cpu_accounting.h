@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <fstream>
+#include <string>
 
 namespace seawall::steal_free_clock {
 
@@ -33,6 +34,7 @@ class StealAccount {
 
   int cpu_;
   std::ifstream declared_stalls_;
+  std::string partial_record_;
   int64_t declared_ns_ = 0;
   int64_t previous_steal_ns_ = 0;
   /// The proved time minus the steal time, which /proc/stat rounds down.

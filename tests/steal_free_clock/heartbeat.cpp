@@ -91,6 +91,9 @@ void Heartbeat::wait_while_suspended(const std::stop_token& stop) {
   limit_ns_ = INT64_MAX;
   if (++clock_.suspended_cpu_count == clock_.cpu_count) advance_clock(clock_, INT64_MAX, INT64_MAX);
   while (clock_.is_suspended != 0 && !stop.stop_requested()) std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  // The command continues only once the limit is finite again. Before that, a stall could set the clock back.
+  limit_ns_ = read_clock_ns();
+  advance_clock(clock_, limit_ns_);
   --clock_.suspended_cpu_count;
 }
 

@@ -9,7 +9,7 @@ import subprocess
 import sys
 import time
 
-from clock_control import read_steal_seconds
+from steal_time import read_steal_seconds
 
 SYS_BPF, BPF_PROG_LOAD, BPF_PROG_TYPE_SOCKET_FILTER, SO_ATTACH_BPF = 321, 5, 1, 50
 
@@ -70,12 +70,15 @@ def saturate_cpu(cpu: int, seconds: float) -> None:
 
 
 def declare_stall(cpu: int, seconds: float) -> None:
-    """Writes the record first, because the heartbeat reads it as soon as the CPU is free."""
+    """Writes the record in two parts, and before the stall, because the heartbeat reads it once the CPU is free."""
+    with open(os.environ["SEAWALL_DECLARED_STALLS"], "a") as file:
+        file.write(f"{cpu},")
+    time.sleep(0.1)
     cpus = os.sched_getaffinity(0)
     os.sched_setaffinity(0, {cpu})
     os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(99))
     with open(os.environ["SEAWALL_DECLARED_STALLS"], "a") as file:
-        file.write(f"{cpu},0,{seconds}\n")
+        file.write(f"0,{seconds}\n")
     occupy_cpu(cpu, seconds)
     os.sched_setaffinity(0, cpus)
 

@@ -214,6 +214,13 @@ def test_added_delay_includes_the_packets_that_waited_at_a_paused_filter(tmp_pat
     assert run_lab(tmp_path, QUIET_SCENARIO + fault)["added_delay_ms"]["max"] > 300
 
 
+def test_packets_to_a_killed_filter_count_as_failover_losses(tmp_path: Path) -> None:
+    """The lab's router needs at least 40 ms to notice the crash, and sends 200 packets to that filter meanwhile."""
+    fault = '[[fault]]\nkind = "kill"\nat = "1s"\nnodes = "filter-1"\nduration = "1s"\n'
+    report = run_lab(tmp_path, QUIET_SCENARIO + "inbound = { packets_per_second = 10 }\n" + fault)
+    assert report["failover_packets_lost"] > 0
+
+
 def test_unmet_expectation_fails_the_run_and_keeps_the_logs(tmp_path: Path) -> None:
     report = run_lab(tmp_path, QUIET_SCENARIO + "[expect]\nfilter_count = 3\n", expected_outcome="failed")
     assert report["unmet_expectations"] == ["filter_count is 2; expected at least 3"]

@@ -52,6 +52,7 @@ def test_paused_nodes_keep_the_promises_and_recover(tmp_path: Path, nodes: str, 
     )
     report = run_lab(tmp_path, SCENARIO + faults, "--seed", seed)
     assert report["establishment_pause_ms"] <= max(stall_milliseconds) + FAILOVER_MILLISECONDS_MAX
+    assert report["loss_periods"]["count"] <= (STALL_COUNT if nodes == "all" else 0)
     assert report["loss_periods"]["longest_ms"] <= max(stall_milliseconds) + FAILOVER_MILLISECONDS_MAX
     assert report["loss_periods"]["total_ms"] <= sum(stall_milliseconds) + STALL_COUNT * ROUTE_RETURN_MILLISECONDS
     assert report["established_packets_dropped"] == report["accepted_limits"]["no_holder"]["packets"]

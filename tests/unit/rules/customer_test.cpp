@@ -197,13 +197,14 @@ TEST_F(CustomerTest, ABackupHasEverything) {
 
 TEST_F(RuleEditorTest, CustomersAndTokensWaitForTheEndOfAnUpgrade) {
   put_server(make_server(1, "udp/1", "a"));
-  editor.set_format_max(3);
   ServerEdit edit{.added_servers = {make_server(2, "udp/1", "b")}};
   set_tenant(edit, "b", "acme");
   for (const Operation& operation : std::vector<Operation>{edit, SetCustomerRules{"a", "", {}, encode_rules(kDenyRule)},
                                                            CreateToken{make_token("t")}}) {
-    EXPECT_THAT(editor.apply_request({++last_request_id, 2, "", {}, false, operation}, now).error,
-                HasSubstr("f719d86"));
+    for (const auto& [format_max, commit] : {std::pair{2U, "6a3d1eb"}, {3U, "f719d86"}}) {
+      editor.set_format_max(format_max);
+      EXPECT_THAT(editor.apply_request({++last_request_id, 2, "", {}, false, operation}, now).error, HasSubstr(commit));
+    }
   }
   EXPECT_LT(choose_format(get_spec()), 3);
 }
