@@ -1,6 +1,7 @@
 // A cluster has one history, whichever data directories its nodes start with.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 
@@ -205,6 +206,37 @@ TEST_F(SiteDataTest, ForgottenPermitsStartNoSecondHistoryBesideAFilterWithData) 
   restart_site({3, 4});
   for (const NodeId voter : {0, 1}) cluster.get_node(voter).replica.permit_bootstrap(cluster.now);
   expect_wait("seawall restore");
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST(TwoVoterDataTest, VoterReturnsToItsImageAfterTheLossOfItsOnlyDonor) {
+  TestCluster cluster{2, 1};
+  cluster.start_all();
+  cluster.options.bootstrap_deadline = Instant::min();
+  std::array<std::vector<SharedBytes>, 2> images;
+  for (const NodeId voter : {0, 1}) {
+    ASSERT_EQ(cluster.insert_sessions(kStoredCount, ProofLevel::kStrong), kStoredCount);
+    cluster.start_node(voter);  // Its new image lacks the earlier log.
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.are_all_ready(); }));
+    cluster.run_for(1s);
+    images.at(voter) = cluster.get_node(voter).get_image();
+  }
+  cluster.options.stored_rules = cluster.get_node(0).running_rules;
+  for (const NodeId id : {0, 1, 2}) cluster.start_node(id);
+  for (const NodeId voter : {0, 1}) {
+    for (const SharedBytes& record : images.at(voter))
+      ASSERT_TRUE(cluster.get_node(voter).replica.restore_record(*record));
+  }
+  bool is_loading = false;
+  cluster.get_node(1).part_transmission_time = 100ms;
+  cluster.get_node(0).event_listener = [&](const Event& event) {
+    is_loading |= event.kind == EventKind::kSnapshotStarted;
+  };
+  ASSERT_TRUE(cluster.run_until([&] { return is_loading; }));
+  cluster.options.stored_rules.reset();
+  cluster.start_node(1);
+  const bool has_recovered = cluster.run_until([&] { return cluster.are_all_ready(); }, 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_recovered), "has_recovered");
 }
 
 /// A tracker is added, and all other nodes return with disks from before that.

@@ -138,6 +138,11 @@ TEST(Campaign, SessionExpiresWithinItsBoundAfterASlowRestartOfTheSite) {
   expect_known_late_expiry(scenario);
 }
 
+// A damaged entry of the primary causes two recoveries in a row. The idle timeout is 1 s.
+TEST(Campaign, SessionExpiresWithinItsBoundAfterTwoRecoveries) {
+  expect_known_late_expiry(make_campaign_scenario({.is_extended = true}, 8'502'878));
+}
+
 // A site is killed twice with a full table. Its first filter to join announces it, which restarts the hold.
 TEST(Campaign, SessionExpiresWithinItsBoundAfterAProbationOfASite) {
   expect_known_late_expiry(make_campaign_scenario({.has_sites = true}, 3'604'386));
