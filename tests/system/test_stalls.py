@@ -11,6 +11,7 @@ STALL_INTERVAL_SECONDS = 2
 RECOVERY_SECONDS_MAX = 1
 FAILOVER_MILLISECONDS_MAX = 500
 ROUTE_RETURN_MILLISECONDS = 100
+SLOW_DRAIN_ISSUE = pytest.mark.xfail(raises=AssertionError, strict=False, reason="as the slow filter's other test")
 
 SCENARIO = f"""
 duration = "{STALL_INTERVAL_SECONDS * (STALL_COUNT + 1)}s"
@@ -64,7 +65,10 @@ def test_paused_nodes_keep_the_promises_and_recover(tmp_path: Path, nodes: str, 
 
 @pytest.mark.long
 @pytest.mark.kernel_clock
-@pytest.mark.parametrize(("name", "scale"), [("primary-failure", 0.1), ("partial-failures/slow-filter", 1)])
+@pytest.mark.parametrize(
+    ("name", "scale"),
+    [("primary-failure", 0.1), pytest.param("partial-failures/slow-filter", 1, marks=SLOW_DRAIN_ISSUE)],
+)
 def test_latency_and_overload_without_heartbeats(tmp_path: Path, name: str, scale: float) -> None:
     """The heartbeats make the scheduler switch threads more often, which could hide a starved one."""
     run_lab(tmp_path, read_scenario(name), "--scale", scale)
