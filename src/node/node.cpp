@@ -270,7 +270,10 @@ void Node::read_prefix_traffic() {
 }
 
 void Node::add_report_endpoints() {
-  const auto send_status = [this](const HttpRequest&, HttpResponse& response) { response.send_json(get_status()); };
+  const auto send_status = [this](const HttpRequest& request, HttpResponse& response) {
+    request.refuse_unknown_parameters({});
+    response.send_json(get_status());
+  };
   add_route("GET", "/v1/status", Scope::kStatusRead, send_status);
   add_monitor_route("/v1/status", [this](const HttpRequest&, HttpResponse& response) {
     nlohmann::json status = get_status();

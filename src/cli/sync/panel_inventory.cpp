@@ -33,24 +33,6 @@ bool overlaps_service(std::span<const Service> services, const Service& service)
   });
 }
 
-/// Joins consecutive ports, because an address has room for a limited number of services.
-std::vector<Service> merge_services(std::vector<Service> services) {
-  rules::sort_unique(services);
-  std::vector<Service> merged;
-  for (Service& service : services) {
-    if (!merged.empty() && merged.back().ports.last + 1 == service.ports.first) {
-      Service joined = service;
-      joined.ports = merged.back().ports;
-      if (joined == merged.back()) {
-        merged.back().ports.last = service.ports.last;
-        continue;
-      }
-    }
-    merged.push_back(std::move(service));
-  }
-  return merged;
-}
-
 /// A server or a node that the panel has. It gets its ports in the order of the members.
 struct Claim {
   std::string name;
@@ -202,7 +184,7 @@ class PanelPlanner {
         holders.insert(rules::describe_server(Server{address, holder->first}));
       }
     }
-    extended.services = merge_services(std::move(extended.services));
+    extended.services = rules::merge_services(std::move(extended.services));
     size_t slot_count = extended.count_slots() - own.count_slots();
     for (const auto& [name, grant] : grants) slot_count += grant.count_slots();
     if (slot_count > rules::kServiceCountMax) {

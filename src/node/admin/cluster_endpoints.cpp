@@ -49,7 +49,10 @@ void validate_node_change(AdminApi& api, const NodeConfig& node) {
 
 void add_cluster_endpoints(AdminApi& api) {
   api.add_route("GET", "/v1/cluster/nodes", Scope::kStatusRead,
-                [&api](const HttpRequest& /*request*/, HttpResponse& response) { list_nodes(api, response); });
+                [&api](const HttpRequest& request, HttpResponse& response) {
+                  request.refuse_unknown_parameters({});
+                  list_nodes(api, response);
+                });
   api.add_route("POST", "/v1/cluster/nodes", Scope::kAdmin,
                 [&api](const HttpRequest& request, HttpResponse& /*response*/) {
                   request.refuse_unknown_parameters({});

@@ -31,7 +31,8 @@ void add_lifecycle_endpoints(Node& node) {
     drain_node(node, request, DrainPurpose::kKeepRunning);
     response.send_json(node.get_status());
   });
-  node.add_route("POST", "/v1/resume", Scope::kAdmin, [&node](const HttpRequest& /*request*/, HttpResponse& response) {
+  node.add_route("POST", "/v1/resume", Scope::kAdmin, [&node](const HttpRequest& request, HttpResponse& response) {
+    request.refuse_unknown_parameters({});
     if (node.get_stop_request().cancel_stop()) spdlog::info("the operator has cancelled the stop");
     node.get_drain_controller().resume_node();
     response.send_json(node.get_status());

@@ -53,13 +53,15 @@ HttpServer::Access make_admin_access(const NodeConfig& node, const CredentialSet
 }
 
 void add_secrets_endpoints(const WorkerContext& context, HttpServer& admin_server) {
-  const auto send_description = [&context](const HttpRequest& /*request*/, HttpResponse& response) {
+  const auto send_description = [&context](const HttpRequest& request, HttpResponse& response) {
+    request.refuse_unknown_parameters({});
     response.send_json(describe_credentials(context.get_secrets().get_credentials()));
   };
   admin_server.add_route("GET", "/v1/secrets", Scope::kAdmin, send_description);
   admin_server.add_route("PUT", "/v1/secrets", Scope::kAdmin,
                          [&, send_description, mutex = std::make_shared<std::mutex>()](const HttpRequest& request,
                                                                                        HttpResponse& response) {
+                           request.refuse_unknown_parameters({});
                            const std::scoped_lock lock(*mutex);
                            replace_credentials(context, admin_server, decode_credential_set(request.parse_json()));
                            send_description(request, response);

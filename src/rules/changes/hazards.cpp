@@ -89,7 +89,9 @@ void append_rate_hazards(const std::string& table, const Limits& old_limits, con
   for (const auto& field : fields) {
     const uint32_t old_rate = old_limits.*field.member;
     const uint32_t new_rate = new_limits.*field.member;
-    if (!field.key.ends_with("_per_second") || old_rate == 0 || new_rate > old_rate / 10) continue;
+    // A rate per minute of 0 leaves it to the profile.
+    const bool is_rate = field.key.ends_with("_per_second") || (field.key.ends_with("_per_minute") && new_rate != 0);
+    if (!is_rate || old_rate == 0 || new_rate > old_rate / 10) continue;
     hazards.push_back(fmt::format("lower {}.{} from {} to {}", table, field.key, old_rate, new_rate));
   }
 }
@@ -126,10 +128,7 @@ std::optional<std::string> find_removal_hazard(size_t removed_count, size_t serv
 }
 
 std::optional<std::string> find_rule_hazard(const Spec& spec, const Rule& rule) {
-  const bool is_per_source = rule.rate_limit && rule.rate_limit->scope == RateScope::kSource;
-  if (rule.action == Action::kCount || rule.action == Action::kExempt ||
-      (is_per_source && rule.action == Action::kRateLimit && rule.rate_limit->packets_per_second != 0) ||
-      !matches_most_packets(spec, rule.match))
+  if (rule.action == Action::kCount || rule.action == Action::kExempt || !matches_most_packets(spec, rule.match))
     return std::nullopt;
   const bool has_tcp = covers_value(rule.match.protocols, kProtocolTcp);
   const bool has_udp = covers_value(rule.match.protocols, kProtocolUdp);

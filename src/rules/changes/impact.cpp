@@ -57,7 +57,7 @@ const Profile* find_capping_profile(const CompiledService* service, Transport tr
 }
 
 bool admits_flow(const TupleEvaluator::Outcome& outcome, const CompiledService& service) {
-  return outcome.is_allowed.value_or(service.is_open && service.limits->flows_per_second > 0);
+  return outcome.is_allowed.value_or(service.is_open && service.limits->get_flow_rate() > 0);
 }
 
 /// The ranges are merged, and none stands for every value.
@@ -93,7 +93,7 @@ void count_effects(unsigned effects, const SessionKey& key, Impact& impact) {
 bool may_restrict_sessions(const ServerLimits& old_limits, const ServerLimits& new_limits) {
   // `session_cap` also selects whether the caps of a profile apply.
   return old_limits.session_cap != new_limits.session_cap ||
-         (old_limits.flows_per_second > 0 && new_limits.flows_per_second == 0) ||
+         (old_limits.get_flow_rate() > 0 && new_limits.get_flow_rate() == 0) ||
          is_cap_tightened(old_limits, new_limits, ProofLevel::kWeak) ||
          is_cap_tightened(old_limits, new_limits, ProofLevel::kStrong);
 }

@@ -62,18 +62,30 @@ std::vector<std::span<const Server>> resolve_identifiers(const Spec& spec, std::
   return results;
 }
 
-/// Sets `member` of each service of `policy` that `omitted_services` has to its value in `listed`, if that has the
-/// ports.
+/// Returns the service of `listed` with the ports of `service`, or else the narrowest that contains its one port, or
+/// null.
+const Service* find_listed_service(std::span<const Server> listed, const Service& service) {
+  const auto get_width = [](const Service& other) { return other.ports.last - other.ports.first; };
+  const Service* best = nullptr;
+  for (const Server& server : listed) {
+    for (const Service& other : server.policy->services) {
+      const bool is_match =
+          other.transport == service.transport &&
+          (other.ports == service.ports || (get_width(service) == 0 && other.ports.contains(service.ports.first)));
+      if (is_match && (best == nullptr || get_width(other) < get_width(*best))) best = &other;
+    }
+  }
+  return best;
+}
+
+/// Sets `member` of each service of `policy` that `omitted_services` has to its value in `listed`.
 void keep_service_settings(std::span<const Server> listed, std::vector<Service> omitted_services, auto member,
                            Policy& policy) {
   const auto get_key = [](const Service& service) { return std::pair(service.transport, service.ports); };
   std::ranges::sort(omitted_services, {}, get_key);
   for (Service& service : policy.services) {
     if (!std::ranges::binary_search(omitted_services, get_key(service), {}, get_key)) continue;
-    for (const Server& server : listed) {
-      for (const Service& other : std::ranges::equal_range(server.policy->services, get_key(service), {}, get_key))
-        service.*member = other.*member;
-    }
+    if (const Service* other = find_listed_service(listed, service)) service.*member = other->*member;
   }
 }
 
@@ -183,6 +195,9 @@ class Planner {
 
   void add_server(Server server) {
     server.policy = normalize_policy(server.policy);
+    // Joined ports share their budgets, so they stay separate below the limit.
+    if (server.policy->services.size() > kServiceCountMax)
+      server.policy = Policy{server.policy->limits_name, merge_services(server.policy->services)};
     server.origin = {.is_edit = true};
     validator_.validate_server_address(server.address);
     // Rule files may have such a name, and their servers stay editable.
@@ -308,6 +323,23 @@ void apply_server_plan(Spec& spec, ServerEditPlan plan) {
 Spec apply_server_edit(Spec spec, const ServerEdit& edit) {
   apply_server_plan(spec, plan_server_edit(spec, edit));
   return spec;
+}
+
+std::vector<Service> merge_services(std::vector<Service> services) {
+  sort_unique(services);
+  std::vector<Service> merged;
+  for (Service& service : services) {
+    if (!merged.empty() && merged.back().ports.last + 1 == service.ports.first) {
+      Service joined = service;
+      joined.ports = merged.back().ports;
+      if (joined == merged.back()) {
+        merged.back().ports.last = service.ports.last;
+        continue;
+      }
+    }
+    merged.push_back(std::move(service));
+  }
+  return merged;
 }
 
 bool is_conflicting(const Server& left, const Server& right) {

@@ -14,7 +14,8 @@ namespace seawall::rules {
 struct OmittedSettings {
   bool is_name_omitted = false;
   bool are_limits_omitted = false;
-  // Each keeps the setting of the listed service with the same transport and ports. Its other members are ignored.
+  // Each keeps the setting of the listed service with the same ports, or that contains its one port. Its other
+  // members are ignored.
   std::vector<Service> services_without_profile;
   std::vector<Service> services_without_timeout;
 
@@ -67,6 +68,9 @@ ServerEditPlan plan_server_edit(const Spec& spec, const ServerEdit& edit);
 void apply_server_plan(Spec& spec, ServerEditPlan plan);
 /// Returns a valid spec with the same version, or throws an Error.
 Spec apply_server_edit(Spec spec, const ServerEdit& edit);
+
+/// Joins consecutive ports with the same settings, because an address has room for a limited number of services.
+std::vector<Service> merge_services(std::vector<Service> services);
 
 /// Returns whether two servers cannot both be listed.
 bool is_conflicting(const Server& left, const Server& right);

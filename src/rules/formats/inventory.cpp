@@ -217,6 +217,7 @@ class RowMerger {
   void add_row(const CsvRow& row) {
     std::vector<Service> bare_ports;
     Server server = read_server(row, bare_ports);
+    const SharedPolicy row_policy = server.policy;
     if (layout_.has_column(Column::kTenant))
       set_tenant(tenant_edit_, server.name, std::string(layout_.get_cell(row, Column::kTenant)));
     const auto [entry, is_new] = group_indexes_.try_emplace(server.address, groups_.size());
@@ -240,8 +241,10 @@ class RowMerger {
         throw Error("more than {} servers share the address", kServiceCountMax);
       same = group.servers.emplace(same);
       group.bare_ports.emplace_back();
+      group.stated_services.emplace_back();
     }
     std::ranges::move(bare_ports, std::back_inserter(group.bare_ports[index]));
+    std::ranges::copy(row_policy->services, std::back_inserter(group.stated_services[index]));
     *same = std::move(server);
     group.has_unnamed_row = has_unnamed_row;
     if (has_limits) group.indexes_with_limits.insert(index);
@@ -250,7 +253,10 @@ class RowMerger {
   void move_servers_to(Inventory& inventory) {
     inventory.tenants = std::move(tenant_edit_.tenants);
     for (AddressGroup& group : groups_) {
-      std::ranges::move(group.servers, std::back_inserter(inventory.servers));
+      for (size_t index = 0; index < group.servers.size(); ++index) {
+        Server& server = inventory.servers.emplace_back(std::move(group.servers[index]));
+        server.policy = normalize_policy({server.policy->limits_name, std::move(group.stated_services[index])});
+      }
       for (std::vector<Service>& ports : group.bare_ports) {
         sort_unique(ports);
         const auto select_ports = [&](Column column) {
@@ -266,6 +272,8 @@ class RowMerger {
   struct AddressGroup {
     std::vector<Server> servers;
     std::vector<std::vector<Service>> bare_ports;  ///< By index in `servers`. See read_services.
+    /// By index in `servers`, before merge_services. The primary joins them once it has completed their settings.
+    std::vector<std::vector<Service>> stated_services;
     bool has_unnamed_row = false;
     absl::flat_hash_set<size_t> indexes_with_limits;  ///< Of the servers whose limits a row has named.
   };
@@ -297,6 +305,7 @@ class RowMerger {
                   quote_value(earlier.policy->limits_name), quote_value(limits_name));
     }
     std::ranges::copy(earlier.policy->services, std::back_inserter(policy.services));
+    if (policy.services.size() > kServiceCountMax) policy.services = merge_services(std::move(policy.services));
     server.policy = normalize_policy(std::move(policy));
     validator_.validate_policy(server.policy);
   }

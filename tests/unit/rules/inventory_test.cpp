@@ -44,6 +44,21 @@ TEST(Inventory, KeepsTheProfileAndTimeoutThatAnEditSetAfterTheFileWasRead) {
             make_spec("{address = '192.0.2.1', services = ['udp/1@long']}").servers);
 }
 
+TEST(Inventory, JoinsConsecutivePortsOnlyAboveTheLimitAndKeepsTheirProfiles) {
+  std::string text = "ip,port\n";
+  for (int port = 1000; port < 2000; ++port) {
+    if (port == 1512) {
+      EXPECT_EQ(import_servers(text, make_spec(), make_spec()).at(0).policy->services.size(), 1024);
+    }
+    text += fmt::format("192.0.2.1,{}\n", port);
+  }
+  const Spec expected =
+      make_spec("{address = '192.0.2.1', services = ['tcp/1000-1999', 'udp/1000-1001:source', 'udp/1002-1999']}");
+  const Spec listed = make_spec("{address = '192.0.2.1', services = ['udp/1000:source', 'udp/1001:source']}");
+  EXPECT_EQ(import_servers(text, listed, listed), expected.servers);
+  EXPECT_EQ(import_servers(text, expected, expected), expected.servers);
+}
+
 TEST(Inventory, ReadsWhatSpreadsheetsSave) {
   for (const char* text : {
            "address,name,services,limits\n192.0.2.1,\"a, b\",tcp/22 "

@@ -37,6 +37,22 @@ TEST(SessionHazardsTest, ReorderedRulesCanClosePorts) {
   EXPECT_THAT(check_change(deny_first, allow_first), IsEmpty());
 }
 
+TEST(SessionHazardsTest, ReservingEveryPacketForAdmittedFlowsClosesThePorts) {
+  EXPECT_THAT(check_change("", "limits.default.admitted_percent = 100"), ElementsAre(HasSubstr("200 of the 200")));
+}
+
+TEST(HazardsTest, IncludeTheRatesOfOneSource) {
+  const auto make_spec = [](const std::string& text) {
+    return parse_rules("version = 1\nprotected = [{prefix = '192.0.2.0/24'}]\n" + text, "test");
+  };
+  const Spec spec = make_spec("limits.default.source_flows_per_minute = 15000");
+  EXPECT_THAT(find_hazards(spec, make_spec("limits.default.source_flows_per_minute = 1")),
+              ElementsAre(HasSubstr("from 15000 to 1")));
+  EXPECT_THAT(find_hazards(spec, make_spec("")), IsEmpty());
+  EXPECT_THAT(find_hazards(spec, make_spec("rule = [{action = 'rate_limit', packets_per_second = 1, per = 'source'}]")),
+              ElementsAre(HasSubstr("nearly all TCP and UDP")));
+}
+
 TEST(SessionHazardsTest, EnforcingOneServerExemptsOnlyItsOwnClosedPorts) {
   const std::string observed = "modes = {'192.0.2.1' = 'observe'}\n";
   const std::string first_closed = "server = [{address = '192.0.2.1', services = []}]";
