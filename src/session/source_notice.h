@@ -12,6 +12,10 @@ enum class SourceEvent : uint8_t {
   kReleased,
   kBlocked,
   kAtConnectionLimit,
+  // Commit f719d86 ignores a message that has any of the following.
+  kPaused,         ///< To the filters: refuse the source, and report its flows.
+  kFlowRefused,    ///< From a filter to the trackers: a flow of a paused source, which may be spoofed.
+  kStatusRequest,  ///< Between trackers: a proved flow is no login. It may follow the flow's kFlowProved.
 };
 
 /// What nodes tell each other for the limits per source.

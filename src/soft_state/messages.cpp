@@ -38,6 +38,10 @@ void encode_body(const SourceReport& report, ByteWriter& writer) {
   for (const auto& [key, event] : report.notices) encode_key(key, static_cast<unsigned>(event), writer);
 }
 
+void encode_body(const SourceReportTime& time, ByteWriter& writer) {
+  writer.write(time.send_time.time_since_epoch().count());
+}
+
 void encode_body(const RouteChange& request, ByteWriter& writer) {
   writer.write(request.request_id);
   writer.write(static_cast<uint8_t>(request.is_drain));
@@ -152,7 +156,7 @@ Hint decode_hint(ByteReader& reader) {
 SourceNotice decode_source_notice(ByteReader& reader) {
   const unsigned flags = reader.read<uint8_t>();
   const unsigned event = flags & ~(kTcpFlag | kIpv4Flag);
-  if (event > static_cast<unsigned>(SourceEvent::kAtConnectionLimit))
+  if (event > static_cast<unsigned>(SourceEvent::kStatusRequest))
     throw DecodeError("the source event {} is unknown", event);
   return {decode_key(flags, reader), static_cast<SourceEvent>(event)};
 }
@@ -213,6 +217,8 @@ Message decode_body(uint8_t type, ByteReader& reader) {
       return decode_amounts<BudgetRequest>(reader);
     case 11:
       return decode_amounts<BudgetGrant>(reader);
+    case 12:
+      return SourceReportTime{Instant(Duration(reader.read<Duration::rep>()))};
     default:
       throw DecodeError("the soft-state message type {} is unknown", type);
   }

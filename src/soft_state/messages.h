@@ -157,10 +157,17 @@ struct BudgetGrant {
   bool operator==(const BudgetGrant&) const = default;
 };
 
+/// Precedes the SourceReports that a node sends to a tracker, so that the receiver can detect a backlog.
+struct SourceReportTime {
+  Instant send_time;
+
+  bool operator==(const SourceReportTime&) const = default;
+};
+
 /// The index of an alternative is its type on the wire.
-using Message =
-    std::variant<HintList, RouteChange, RouteChangeReply, LimitUsageReport, FlowUsageReport, FragmentReport,
-                 ReplacementQuery, ReplacementOffer, ProbeReplyList, SourceReport, BudgetRequest, BudgetGrant>;
+using Message = std::variant<HintList, RouteChange, RouteChangeReply, LimitUsageReport, FlowUsageReport, FragmentReport,
+                             ReplacementQuery, ReplacementOffer, ProbeReplyList, SourceReport, BudgetRequest,
+                             BudgetGrant, SourceReportTime>;
 
 Bytes encode_message(const Message& message);
 /// Throws DecodeError on malformed input or an unknown type.

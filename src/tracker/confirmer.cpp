@@ -10,10 +10,13 @@ Counter get_proof_counter(Proof proof) {
                  static_cast<int>(Proof::kExchange));
 }
 
-/// Returns whether `proof` completes a handshake that no spoofed packets can. Anyone can add a companion flow.
-bool is_new_proved_flow(Proof proof, const FlowEvidence& evidence) {
-  return !evidence.is_confirmed() &&
-         (proof == Proof::kEcho || proof == Proof::kVerdict || (proof == Proof::kTcp && evidence.has_tcp_handshake()));
+/// Returns an event if `proof` completes a remote's handshake that no spoofed packets can. Anyone can add a companion
+/// flow.
+std::optional<SourceEvent> find_source_event(Proof proof, const FlowEvidence& evidence) {
+  if (evidence.is_confirmed()) return std::nullopt;
+  if (proof == Proof::kEcho || proof == Proof::kVerdict) return SourceEvent::kFlowProved;
+  if (proof != Proof::kTcp || !evidence.is_new_inbound_connection()) return std::nullopt;
+  return evidence.is_status_request() ? SourceEvent::kStatusRequest : SourceEvent::kFlowProved;
 }
 
 }  // namespace
@@ -45,7 +48,10 @@ void Confirmer::add_summaries(std::span<const FlowSummary> summaries, const rule
     evidence.add_summary(summary, is_late);
     const Proof proof = find_proof(summary, evidence, now);
     if (proof == Proof::kNone) return;
-    if (is_new_proved_flow(proof, evidence)) source_notices_.add_notice({summary.key, SourceEvent::kFlowProved}, rules);
+    // The time of a late handshake is unknown, and a backlog of them would look like a burst.
+    if (const auto event = find_source_event(proof, evidence); event && !is_late) {
+      source_notices_.add_notice({summary.key, *event}, rules);
+    }
     if (auto confirmation = confirm_flow(summary, proof, evidence, rules, now)) {
       evidence.record_confirmation(proof);
       confirmation->is_late = is_late;

@@ -84,7 +84,9 @@ void FlowEvidence::add_summary(const FlowSummary& summary, bool is_late) {
 }
 
 void FlowEvidence::add_tcp_summary(const FlowSummary& summary) {
-  if (!is_confirmed_ && two_way_age_ < kAcceptedSegmentCount) {
+  if (!is_confirmed_ && summary.is_no_login && (summary.is_outbound || two_way_age_ < kAcceptedSegmentCount)) {
+    two_way_age_ = summary.is_outbound ? kOwnConnectionMark : kStatusRequestMark;
+  } else if (!is_confirmed_ && two_way_age_ < kAcceptedSegmentCount) {
     const bool is_new_data = summary.is_outbound && !summary.is_handshake && !summary.is_bare_acknowledgement &&
                              is_after(static_cast<uint32_t>(summary.token), tcp_.segment_ends[1]);
     two_way_age_ =

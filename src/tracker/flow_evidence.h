@@ -81,6 +81,11 @@ class FlowEvidence {
   /// that matches, or by more data from the server than a refusal takes.
   bool awaits_tcp_client() const { return has_handshake_ && !is_confirmed_ && two_way_age_ < kAcceptedSegmentCount; }
 
+  /// Returns whether the proof of an unconfirmed TCP flow includes the server's answer to a remote's SYN.
+  bool is_new_inbound_connection() const { return has_handshake_ && two_way_age_ != kOwnConnectionMark; }
+  /// Returns whether the client of an unconfirmed TCP flow has started with a status request.
+  bool is_status_request() const { return two_way_age_ == kStatusRequestMark; }
+
   /// Accounts for `summary` of a flow that has an exchange but not its profile's proof. Returns true once the server
   /// has treated the flow as connected for so long that the mirror has probably lost a packet of the handshake.
   ///
@@ -104,6 +109,9 @@ class FlowEvidence {
   }
 
  private:
+  /// Values of two_way_age_ in an unconfirmed TCP flow that is no login. Neither awaits its client.
+  static constexpr unsigned kStatusRequestMark = kAcceptedSegmentCount + 1;
+  static constexpr unsigned kOwnConnectionMark = kAcceptedSegmentCount + 2;
   static constexpr unsigned kPayloadHashBitCount = 29;
   /// The fields of payload_hash_ in consumed evidence.
   static constexpr unsigned kFlowTagShift = 12;

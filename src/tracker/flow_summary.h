@@ -28,6 +28,8 @@ struct FlowSummary {
   bool is_upgrade = false;
   /// An outbound TCP segment without data, SYN or FIN, which may be a keepalive probe.
   bool is_bare_acknowledgement = false;
+  /// Qualifies a TCP handshake. Outbound: a SYN without ACK, by which the server connects. Inbound: a status request.
+  bool is_no_login = false;
 
   bool operator==(const FlowSummary&) const = default;
 };

@@ -8,6 +8,7 @@
 #include "packet/thinning_marker.h"
 #include "session/hint.h"
 #include "tracker/payload_hash.h"
+#include "tracker/status_request.h"
 #include "tracker/token.h"
 
 namespace seawall::tracker {
@@ -223,6 +224,7 @@ void MirrorIntake::sample_sessions(SummaryShedder& shedder) {
     summary->token = summary->payload_hash = 0;
     summary->is_outbound = packet.is_outbound();
     summary->has_token = summary->is_handshake = summary->is_companion = summary->is_bare_acknowledgement = false;
+    summary->is_no_login = false;
     summary->is_upgrade = static_cast<bool>(hits_[candidate.index]);
     const auto find_service = [&]() -> const rules::CompiledService& {
       if (candidate.service != nullptr) return *candidate.service;
@@ -232,8 +234,9 @@ void MirrorIntake::sample_sessions(SummaryShedder& shedder) {
       const bool is_kept = summarize_tcp(packet, *summary);
       if (checks_tcp_handshakes_ && !packet.is_outbound() && packet.payload_length != 0) {
         const std::optional<rules::PatternList>& patterns = find_service().profile->tcp_handshakes;
-        summary->is_handshake =
-            patterns && patterns->matches({packet.payload, packet.captured_payload_length}, packet.payload_length);
+        const ByteView payload(packet.payload, packet.captured_payload_length);
+        summary->is_handshake = patterns && patterns->matches(payload, packet.payload_length);
+        summary->is_no_login = summary->is_handshake && is_minecraft_status_request(payload);
       }
       summary += to_opaque_count(is_kept);
       // A SYN-ACK or a RST may answer a spoofed packet. Any other segment from a closed port belongs to a connection.
@@ -296,6 +299,7 @@ inline bool MirrorIntake::summarize_tcp(const MirroredPacket& mirrored, FlowSumm
   }
   summary.token = packet.get_tcp_segment_end();
   summary.is_handshake = (packet.tcp_flags & kTcpSyn) != 0;
+  summary.is_no_login = (packet.tcp_flags & (kTcpSyn | kTcpAck)) == kTcpSyn;
   summary.is_bare_acknowledgement = summary.token == packet.get_tcp_sequence();
   return (packet.tcp_flags & kTcpRst) == 0;
 }

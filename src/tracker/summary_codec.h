@@ -16,7 +16,8 @@ inline constexpr size_t kSummarySizeMax = 49;
 namespace codec_detail {
 
 inline constexpr unsigned kIpv4Flag = 0x01;
-/// Outbound: is_bare_acknowledgement or the payload hash. Inbound: IPv6, so that the flags are never zero.
+/// Outbound: is_bare_acknowledgement or the payload hash. Inbound: IPv6, so that the flags are never zero. In a TCP
+/// handshake, is_no_login inverts it, which commit f719d86 ignores.
 inline constexpr unsigned kDetailFlag = 0x02;
 inline constexpr unsigned kTcpFlag = 0x04;
 inline constexpr unsigned kOutboundFlag = 0x08;
@@ -84,6 +85,7 @@ inline size_t encode_summary(const FlowSummary& summary, uint8_t* output) {
     flags |= (1 - is_outbound) * kDetailFlag;
     cursor = store_value(store_value(cursor, key.remote), key.server);
   }
+  flags ^= unsigned{summary.is_no_login} * kDetailFlag;
   const Layout& layout = kLayouts[flags % kLayouts.size()];
   store_value(output, static_cast<uint8_t>(flags));
   store_value(store_value(store_value(cursor, key.remote_port), key.server_port), summary.token);
@@ -122,7 +124,10 @@ inline bool decode_summary(ByteView& input, FlowSummary& summary) {
   summary.is_handshake = (flags & kHandshakeFlag) != 0;
   summary.is_companion = (flags & kCompanionFlag) != 0;
   summary.is_upgrade = (flags & kUpgradeFlag) != 0;
-  summary.is_bare_acknowledgement = (~flags & (kTcpFlag | kOutboundFlag | kDetailFlag)) == 0;
+  constexpr unsigned kBareFlags = kTcpFlag | kOutboundFlag | kDetailFlag;
+  summary.is_bare_acknowledgement = (flags & (kBareFlags | kHandshakeFlag)) == kBareFlags;
+  const bool is_detail_inverted = ((flags & kDetailFlag) != 0) != ((flags & (kOutboundFlag | kIpv4Flag)) == 0);
+  summary.is_no_login = (unsigned{(~flags & (kTcpFlag | kHandshakeFlag)) == 0} & unsigned{is_detail_inverted}) != 0;
   return true;
 }
 

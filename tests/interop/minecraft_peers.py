@@ -6,6 +6,7 @@ minutes.
 
 import asyncio
 import contextlib
+import random
 import signal
 import socket
 import struct
@@ -19,6 +20,7 @@ PORT = 25565
 SLOT_COUNT = 500
 # Protocol 340, an empty host name, the port and the next state; then the login start.
 LOGIN = bytes.fromhex("07 00 d402 00 63dd 02") + b"\x08\x00\x06player"
+STATUS_REQUEST = bytes.fromhex("07 00 d402 00 63dd 01 0100") + bytes(7)  # The server reads as much as for a login.
 ACCEPTED = b"\x02"
 
 
@@ -55,6 +57,29 @@ async def join(server: str, interval: str, *sources: str) -> None:
         for source in sources:
             group.create_task(hold_slot(server, source))
             await asyncio.sleep(float(interval))
+
+
+async def send_request(server: str, source: str, request: bytes) -> None:
+    reader, writer = await asyncio.open_connection(server, PORT, local_addr=(source, 0))
+    with contextlib.closing(writer):
+        writer.write(request)
+        await reader.readexactly(len(ACCEPTED))
+
+
+async def arrive_at_random(server: str, rate: str, login_count: str, *sources: str) -> None:
+    """Each of `sources` logs in with Poisson arrivals at `rate` per second. Before every 20th login, it pings 8 entries
+    of a server list. Prints "joined" for each source once all of its requests are answered."""
+
+    async def run_source(source: str) -> None:
+        generator = random.Random(source)
+        async with asyncio.TaskGroup() as group:
+            for index in range(int(login_count)):
+                await asyncio.sleep(generator.expovariate(float(rate)))
+                for request in [STATUS_REQUEST] * (8 if index % 20 == 0 else 0) + [LOGIN]:
+                    group.create_task(send_request(server, source, request))
+        print("joined", flush=True)
+
+    await asyncio.gather(*map(run_source, sources))
 
 
 async def spoof_syns(tunnel_address: str, server: str, source: str) -> None:

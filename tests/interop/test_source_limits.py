@@ -4,7 +4,10 @@ The server at TCP_SERVER has the default limits. routed_site.py draws the networ
 """
 
 import json
+import os
+import signal
 import sys
+import time
 from pathlib import Path
 from typing import Any
 
@@ -107,7 +110,8 @@ def check_connection_limit(site: RoutedSite) -> None:
     wait_until(lambda: sum_counters(site, "refused_sources") == 0)
 
 
-def test_bots_are_blocked_and_players_join(site: RoutedSite) -> None:
+def start_site(site: RoutedSite) -> Process:
+    """Returns the Minecraft server."""
     site.extra_rules = RULES
     site.internet.run_script(
         "ip route add local 198.18.0.0/15 dev lo;" + "".join(f"ip address add {a}/64 dev eth0;" for a in IPV6_BOTS)
@@ -115,6 +119,27 @@ def test_bots_are_blocked_and_players_join(site: RoutedSite) -> None:
     server = start_peer(site.servers, "server", "serve")
     site.deploy_seawall("enforce")
     wait_until(lambda: "ready" in server.read_log())
+    return server
+
+
+def test_random_arrivals_below_the_rate_are_not_blocked_while_trackers_stall(site: RoutedSite) -> None:
+    server = start_site(site)
+    pids = [node["pid"] for name, node in site.get_nodes().items() if name in ("tracker-2", "tracker-3")]
+    players = start_peer(site.internet, "players", "arrive_at_random", TCP_SERVER, 4, 50, *PLAYERS)
+    wait_until(lambda: server.read_log().count("login") > 15 * len(PLAYERS))
+    try:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        time.sleep(4)
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+    wait_for_joins(players, len(PLAYERS), 50)
+    assert sum_counters(site, "source_blocks") == 0
+
+
+def test_bots_are_blocked_and_players_join(site: RoutedSite) -> None:
+    server = start_site(site)
     nat = start_peer(site.internet, "nat", "join", TCP_SERVER, 0.24, *[NAT] * 200)
     check_connection_limit(site)
     check_bots(site, server)

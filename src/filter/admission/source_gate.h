@@ -1,6 +1,8 @@
 #pragma once
 
+#include <boost/lockfree/queue.hpp>
 #include <optional>
+#include <vector>
 
 #include "filter/admission/pair_cache.h"
 #include "filter/limits/source_rate_table.h"
@@ -28,6 +30,9 @@ class SourceGate {
   explicit SourceGate(const KeyedHash& hash) : hash_(hash) {}
 
   void add_notices(std::span<const SourceNotice> notices, Instant now);
+
+  /// Returns a SourceEvent::kFlowRefused for the flows of paused sources since the last call.
+  std::vector<SourceNotice> take_refused_flows();
 
   Batch begin_batch(const rules::RuleSet& rules, Instant now, uint32_t filters_in_use) const {
     return {&rules, now, filters_in_use, !refusals_.is_empty(FlowCache::to_time(now))};
@@ -68,13 +73,18 @@ class SourceGate {
  private:
   /// Covers two lost renewals. Without a tracker, nobody stays refused.
   static constexpr std::chrono::seconds kRefusalLifetime{7};
+  static constexpr size_t kRefusedFlowCountMax = 256;
 
   /// Returns false while the source must wait for the trackers to count the flows that it has just started.
   bool try_pace_flow(uint64_t source_hash, const rules::CompiledService& service, const Batch& batch);
 
+  void record_refused_flow(const SessionKey& flow, uint64_t source_hash, const rules::CompiledService& service,
+                           Instant now);
+
   const KeyedHash& hash_;
-  PairCache refusals_{size_t{1} << 16, FlowCache::to_time(kRefusalLifetime)};  ///< The value is a SourceEvent.
+  PairCache refusals_{size_t{1} << 16, FlowCache::to_time(kRefusalLifetime)};
   SourceRateTable rates_;
+  boost::lockfree::queue<SessionKey, boost::lockfree::capacity<kRefusedFlowCountMax>> refused_flows_;
 };
 
 }  // namespace seawall::filter

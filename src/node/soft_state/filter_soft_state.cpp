@@ -65,6 +65,10 @@ Duration FilterSoftState::send_pending(const Context& context) {
   fragment_exchange_.send_reports(context);
   usage_exchange_.send_reports(context);
   budget_exchange_.send_request(context);
+  if (std::vector<SourceNotice> refused_flows = state_.source_gate.take_refused_flows(); !refused_flows.empty()) {
+    context.send_message(context.other_trackers, soft_state::SourceReportTime{context.now});
+    context.send_message(context.other_trackers, soft_state::SourceReport{std::move(refused_flows)});
+  }
   return handover_log_.is_streaming(context.now) ? kStreamingInterval : kPollInterval;
 }
 

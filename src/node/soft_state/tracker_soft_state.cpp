@@ -12,8 +12,7 @@ constexpr std::chrono::milliseconds kProbeInterval{45};
 
 void TrackerSoftState::handle_message(NodeId source, const soft_state::Message& message,
                                       const soft_state::Context& context) {
-  if (const auto* report = std::get_if<soft_state::SourceReport>(&message))
-    source_limiter_.handle_report(*report, context);
+  source_limiter_.handle_message(source, message, context);
   const auto* request = std::get_if<soft_state::RouteChange>(&message);
   if (request == nullptr) return;
   const auto target = soft_state::NodeSet().set(source);

@@ -37,6 +37,23 @@ TEST(SourceGate, RefusesOnlyNewFlowsOfThatSourceAndService) {
   EXPECT_EQ(test.get_reason(make_syn(kPlayer, 3)), Reason::kAdmitted);
 }
 
+TEST(SourceGate, ReportsTheFlowsOfAPausedSourceAtABoundedRate) {
+  TestFilter test(kServers);
+  SourceGate& gate = test.state.source_gate;
+  add_notice(test, kPlayer, SourceEvent::kPaused);
+  EXPECT_EQ(test.get_reason(make_syn(kPlayer, 3)), Reason::kSourceBurst);
+  const SourceNotice expected{{kPlayer, kServer, 3, kPort, Transport::kTcp}, SourceEvent::kFlowRefused};
+  EXPECT_EQ(gate.take_refused_flows(), std::vector{expected});
+  test.send_traffic(10'000, 100ms, [](uint32_t number) { return make_syn(kPlayer, 1024 + number); });
+  EXPECT_NEAR(gate.take_refused_flows().size(), 47, 5);
+  test.context.now += 750ms;
+  EXPECT_EQ(test.get_reason(make_syn(kPlayer, 3)), Reason::kAdmitted) << "the pause was not renewed";
+  add_notice(test, kPlayer, SourceEvent::kBlocked);
+  test.context.now += 1s;
+  EXPECT_EQ(test.get_reason(make_syn(kPlayer, 4)), Reason::kSourceBlocked);
+  EXPECT_TRUE(gate.take_refused_flows().empty());
+}
+
 TEST(SourceGate, RefusesAWholeIpv6PrefixUntilTheNoticesEnd) {
   TestFilter test(kServers);
   const Address server = parse_address("2001:db8:5ea::10");

@@ -30,10 +30,11 @@ class SourceLimiterTest : public testing::Test {
     }
   }
 
-  void push_limits(const std::string& limits) {
+  void push_limits(const std::string& limits, std::string_view mode = "enforce") {
     std::string text = "version = 1\n[limits.default]\n" + limits + "\n";
     for (const char* prefix : {"198.51.100.0/24", "2001:db8:5ea::/64"}) {
-      text += fmt::format("[[protected]]\nprefix = '{}'\nservices = ['tcp/25565:minecraft', 'tcp/7000']\n", prefix);
+      text += fmt::format("[[protected]]\nprefix = '{}'\nmode = '{}'\nservices = ['tcp/25565:minecraft', 'tcp/7000']\n",
+                          prefix, mode);
     }
     rules_ = std::make_unique<rules::RuleSet>(rules::parse_rules(text, "rules.toml"));
     for (TestContext& context : contexts_) context.rules = rules_.get();
@@ -44,6 +45,11 @@ class SourceLimiterTest : public testing::Test {
     const size_t id = notice_count_++ % 3;
     limiters_[id].route_notices(std::array{SourceNotice{flow, event}}, contexts_[id]);
     for (int round = 0; round < 2; ++round) exchange_reports();
+  }
+
+  void report_refused_flow(const SessionKey& flow) {
+    for (NodeId id = 0; id < 3; ++id) deliver_message(kFilterId, id, SourceReport{{{flow, SourceEvent::kFlowRefused}}});
+    exchange_reports();
   }
 
   void advance_time(Duration duration) {
@@ -61,6 +67,8 @@ class SourceLimiterTest : public testing::Test {
   int count_admitted(const char* source, int count, Duration interval, uint16_t server_port = kMinecraftPort) {
     int admitted_count = 0;
     for (int index = 0; index < count; ++index, advance_time(interval)) {
+      if (get_state(source) == SourceEvent::kPaused)
+        report_refused_flow(make_flow(source, ++client_port_, server_port));
       if (get_state(source) != SourceEvent::kReleased) continue;
       add_notice(make_flow(source, ++client_port_, server_port));
       ++admitted_count;
@@ -75,16 +83,17 @@ class SourceLimiterTest : public testing::Test {
 
  private:
   void exchange_reports() {
-    for (size_t id = 0; id < 3; ++id) {
+    for (NodeId id = 0; id < 3; ++id) {
       limiters_[id].send_reports(contexts_[id]);
       for (const auto& [target, messages] : std::exchange(contexts_[id].sent_messages, {})) {
-        for (const Message& message : messages) deliver_report(target, std::get<SourceReport>(message));
+        for (const Message& message : messages) deliver_message(id, target, message);
       }
     }
   }
 
-  void deliver_report(NodeId target, const SourceReport& report) {
-    if (target != kFilterId) return limiters_[target].handle_report(report, contexts_[target]);
+  void deliver_message(NodeId sender, NodeId target, const Message& message) {
+    if (target != kFilterId) return limiters_[target].handle_message(sender, message, contexts_[target]);
+    const auto& report = std::get<SourceReport>(message);
     for (const auto& [source, event] : report.notices) states_[source.remote] = event;
     filter_notice_count_ += static_cast<int>(report.notices.size());
   }
@@ -145,16 +154,80 @@ TEST_F(SourceLimiterTest, CountsEachFlowOnceAndIpv6ByPrefix) {
   for (int count = 0; count < 20; ++count) add_notice(make_flow("2001:db8:c::1", count, 22));
   EXPECT_EQ(get_state("2001:db8:c::"), SourceEvent::kReleased);
   for (int host = 2; host <= 6; ++host) add_notice(make_flow(fmt::format("2001:db8:c::{}", host).c_str(), 1));
-  EXPECT_EQ(get_state("2001:db8:c::"), SourceEvent::kBlocked);
+  EXPECT_EQ(get_state("2001:db8:c::"), SourceEvent::kPaused);
 }
 
 TEST_F(SourceLimiterTest, RenewsARefusalAndFollowsAPush) {
-  count_admitted("192.0.2.1", 10, 0ms);
+  count_admitted("192.0.2.1", 20, 50ms);
+  filter_notice_count_ = 0;
   advance_time(10s);
-  EXPECT_NEAR(filter_notice_count_, 6, 1);
+  EXPECT_EQ(filter_notice_count_, 5);
+  EXPECT_EQ(get_state("192.0.2.1"), SourceEvent::kBlocked);
   push_limits("source_block_seconds = 5");
   advance_time(300ms);
   EXPECT_EQ(get_state("192.0.2.1"), SourceEvent::kReleased);
+}
+
+TEST_F(SourceLimiterTest, OnlyPausesPlayersWhoArriveAtOnce) {
+  EXPECT_EQ(count_admitted("192.0.2.1", 100, 0ms), 6);
+  EXPECT_EQ(get_state("192.0.2.1"), SourceEvent::kPaused);
+  advance_time(5250ms);
+  EXPECT_EQ(count_admitted("192.0.2.1", 5, 0ms), 5);
+}
+
+TEST_F(SourceLimiterTest, IgnoresRefusedFlowsOfASourceThatIsNotPaused) {
+  for (uint16_t port = 1; port <= 100; ++port, advance_time(10ms)) report_refused_flow(make_flow("192.0.2.1", port));
+  EXPECT_EQ(count_admitted("192.0.2.1", 5, 0ms), 5);
+  EXPECT_EQ(get_state("192.0.2.1"), SourceEvent::kReleased);
+}
+
+TEST_F(SourceLimiterTest, CountsNoStatusRequestAsALogin) {
+  for (uint16_t port = 1; port <= 40; ++port) {
+    if (port % 2 == 0) add_notice(make_flow("192.0.2.1", port));
+    add_notice(make_flow("192.0.2.1", port), SourceEvent::kStatusRequest);
+    ASSERT_EQ(get_state("192.0.2.1"), SourceEvent::kReleased) << port;
+  }
+  EXPECT_EQ(count_admitted("192.0.2.1", 4, 0ms), 4);
+  EXPECT_EQ(get_state("192.0.2.1"), SourceEvent::kReleased);
+}
+
+TEST_F(SourceLimiterTest, StatusRequestsEarnABotNothing) {
+  for (uint16_t port = 1; port <= 100; ++port, advance_time(250ms)) {
+    for (int count = 0; count < 3; ++count) add_notice(make_flow("192.0.2.1", port), SourceEvent::kStatusRequest);
+  }
+  EXPECT_EQ(count_admitted("192.0.2.1", 20 * 50, 50ms), 6);
+}
+
+TEST_F(SourceLimiterTest, KeepsNoRefusalFromObserveMode) {
+  push_limits("", "observe");
+  for (uint16_t port = 1; port <= 4000; ++port, advance_time(50ms)) add_notice(make_flow("192.0.2.1", port));
+  ASSERT_EQ(get_state("192.0.2.1"), SourceEvent::kBlocked);
+  push_limits("");
+  advance_time(300ms);
+  EXPECT_EQ(count_admitted("192.0.2.1", 5, 0ms), 5);
+}
+
+TEST_F(SourceLimiterTest, AnExemptSourceAccumulatesNoLongerBlock) {
+  for (uint16_t port = 1; port <= 10'000; ++port, advance_time(50ms)) add_notice(make_flow("192.0.2.1", port));
+  ASSERT_EQ(get_state("192.0.2.1"), SourceEvent::kBlocked);
+  advance_time(61s);
+  EXPECT_EQ(get_state("192.0.2.1"), SourceEvent::kReleased);
+}
+
+TEST_F(SourceLimiterTest, ForgetsConnectionsAfterAStallOrAChangeOfTrackers) {
+  push_limits("source_max_connections = 1");
+  for (const bool is_stall : {true, false}) {
+    add_notice(make_flow("192.0.2.1", is_stall ? 1 : 2));
+    ASSERT_EQ(get_state("192.0.2.1"), SourceEvent::kAtConnectionLimit);
+    for (TestContext& context : contexts_) {
+      context.now += is_stall ? 2s : 0s;
+      context.usable_trackers = is_stall ? 0b111 : 0b001;
+    }
+    advance_time(50ms);
+    for (TestContext& context : contexts_) context.usable_trackers = 0b111;
+    advance_time(300ms);
+    EXPECT_EQ(get_state("192.0.2.1"), SourceEvent::kReleased) << is_stall;
+  }
 }
 
 TEST_F(SourceLimiterTest, LimitsOpenConnections) {

@@ -26,7 +26,8 @@ std::vector<FlowSummary> make_summaries(size_t count) {
     summary.token = summary.has_token ? random() : 0;
     const bool is_udp = summary.key.transport == Transport::kUdp;
     summary.payload_hash = is_udp ? (summary.is_outbound ? random() % 2 : random()) : 0;
-    summary.is_bare_acknowledgement = !is_udp && summary.is_outbound && get_bit();
+    summary.is_bare_acknowledgement = !is_udp && summary.is_outbound && get_bit() && !summary.is_handshake;
+    summary.is_no_login = !is_udp && summary.is_handshake && index % 3 == 0;
   }
   return summaries;
 }
