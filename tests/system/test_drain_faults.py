@@ -119,3 +119,11 @@ def test_drained_filter_returns_after_sigint_to_its_replacement(cluster: LocalCl
         wait_until(lambda: get_filter_status(cluster)["state"] == "ready", 3)
     finally:
         os.kill(supervisor_pid, signal.SIGCONT)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="5 s without a session's packet count as a changed route")
+def test_a_drain_is_refused_while_a_router_without_bfd_has_silent_sessions(cluster: LocalCluster) -> None:
+    network = Network(cluster)
+    network.establish_session(40000)
+    wait_until(lambda: network.is_forwarded(cluster.get_nodes()["filter-1"], 40000))
+    assert cluster.run("drain", "filter-1", expected_exit_code=None).returncode == 1
