@@ -12,6 +12,11 @@ constexpr Duration kSlowNodeSwitchIntervalMax = std::chrono::seconds(8);
 /// Several times what a full table takes between two sites.
 constexpr Duration kLocalDonorTimeout = std::chrono::seconds(60);
 
+/// A slow link delivers batches in bursts. A node that has withdrawn gets no traffic, so it can wait for the next one.
+Duration get_batch_timeout(const LocalState& local) {
+  return local.summary.health == Health::kDown && local.summary.is_survivor() ? kProgressTimeout : kResponseTimeout;
+}
+
 }  // namespace
 
 UpstreamSelector::UpstreamSelector(Core& core)
@@ -45,14 +50,14 @@ void UpstreamSelector::record_batch(NodeId node) {
   if (node == upstream_) batch_time_ = clock_.get_now();
   if (local_.summary.is_current) backlog_time_ = kNever;
   if (local_.summary.is_current || peers_.is_answering(node)) return;
-  if (clock_.has_elapsed(backlog_time_, kResponseTimeout)) backlog_start_ = clock_.get_now();
+  if (clock_.has_elapsed(backlog_time_, get_batch_timeout(local_))) backlog_start_ = clock_.get_now();
   backlog_time_ = clock_.get_now();
 }
 
 bool UpstreamSelector::is_bottleneck_local() const {
-  return clock_.is_recent(backlog_time_, kResponseTimeout) && backlog_time_ - backlog_start_ >= kDiscoveryTime &&
-         upstream_ && !has_just_answered(*upstream_) &&
-         clock_.is_recent(std::max(change_time_, batch_time_), kResponseTimeout);
+  return clock_.is_recent(backlog_time_, get_batch_timeout(local_)) &&
+         backlog_time_ - backlog_start_ >= kDiscoveryTime && upstream_ && !has_just_answered(*upstream_) &&
+         clock_.is_recent(std::max(change_time_, batch_time_), get_batch_timeout(local_));
 }
 
 /// The interval between switches doubles. A stream delays the replies on its connection, so those of the filters and of
