@@ -25,7 +25,8 @@ An answer from a router, or a timely voter, always overrides late replies. Other
 | Stop after three changes that made progress | No effect: a connection with a queue delivers duplicates, which reset the count. 95 changes. |
 | Stop while two connections have had a queue within 2 s | 27 changes. When the record expired, the filter put 5 s of log on all three voters' connections within 0.5 s. |
 | Double the interval, use only trackers, keep one voter free | Ready filters at the limit of their links lost their lease, because it also applied to them |
-| The same, only while the node is not current | Chosen |
+| The same, only while the node is not current | Passed the unit tests, but failed the real case twice, with 40 changes: a slow link delivers in bursts over 400 ms apart, which ended the backoff |
+| A node that has withdrawn waits 3 s for the next burst | Chosen. 8 and 9 changes, and no loss. |
 
 ## Cost
 

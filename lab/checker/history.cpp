@@ -36,6 +36,8 @@ constexpr Duration kSlowNodeLossMax = 100ms;
 /// The kernel's timeout of an interruption is rounded up to its tick.
 constexpr Duration kTimerMargin = 10ms;
 
+Duration compute_crossing_time(const Fault& slow_link) { return kSlowLinkMargin + 4 * slow_link.latency; }
+
 }  // namespace
 
 History::History(const ClusterConfig& cluster, Instant origin_time)
@@ -187,11 +189,21 @@ NodeSet History::find_holders(Instant committed, Instant time) const {
     if (ready == nullptr || ready->end - ready->begin < kPropagationBound) continue;
     begin = std::max(begin, std::min(ready->end, time) - kPropagationBound);
   }
-  NodeSet holders;
-  for (size_t node = 0; node < nodes.size(); ++node)
-    holders[node] = nodes[node].ready.contains({begin, begin + kPropagationBound});
-
-  if (holders.any()) return spread_holders(holders, committed, begin, time);
+  const auto spread_from_ready_nodes = [&](Instant start) {
+    NodeSet holders;
+    for (size_t node = 0; node < nodes.size(); ++node)
+      holders[node] = nodes[node].ready.contains({start, start + kPropagationBound});
+    return holders.any() ? std::optional(spread_holders(holders, committed, start, time)) : std::nullopt;
+  };
+  if (std::optional<NodeSet> holders = spread_from_ready_nodes(begin)) {
+    // The data may have crossed a slow link before that moment.
+    for (const FaultRecord& record : faults) {
+      if (record.fault.kind != FaultKind::kSlowLink || !record.interval.contains({begin, begin})) continue;
+      const Instant start = std::max(committed, begin - compute_crossing_time(record.fault));
+      *holders |= spread_from_ready_nodes(start).value_or(NodeSet());
+    }
+    return *holders;
+  }
 
   // No node stayed ready, but one of the filters in use has shown that it holds the data.
   std::optional<NodeSet> common_holders;
@@ -228,8 +240,8 @@ NodeSet History::spread_holders(NodeSet holders, Instant committed, Instant begi
     }
     Topology topology(loaded_nodes);
     for (const FaultRecord& record : faults) {
-      const bool is_crossed = record.fault.kind == FaultKind::kSlowLink &&
-                              period.end - period.begin >= kSlowLinkMargin + 4 * record.fault.latency;
+      const bool is_crossed =
+          record.fault.kind == FaultKind::kSlowLink && period.end - period.begin >= compute_crossing_time(record.fault);
       if (record.interval.contains(period) && !is_crossed) topology.add_fault(record.fault);
     }
     holders &= loaded_nodes | disk_holders;

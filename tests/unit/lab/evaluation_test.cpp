@@ -141,6 +141,14 @@ TEST_F(EvaluationTest, ASlowLinkExcusesOnlyTheSessionsThatMayStillBeOnTheirWay) 
   expect_violations(Promise::kP1, 1);
 }
 
+TEST_F(EvaluationTest, ASlowLinkExcusesNoOldSessionJustAfterTheOtherFiltersLeftReady) {
+  history_.faults.push_back({{FaultKind::kSlowLink, {kFilter}, {0, 1, 2, 4, 5, 6}}, {at(10s), at(30s)}});
+  history_.nodes[kFilter].ready.set(false, at(10100ms));
+  for (NodeId filter = 4; filter < 7; ++filter) history_.nodes[filter].ready.set(false, at(20s));
+  lose_packet(15s, 20200ms);
+  expect_violations(Promise::kP1, 1);
+}
+
 TEST_F(EvaluationTest, ACutOffFilterIsExcusedOnlyForNewerSessionsAndItsPlayersStillLoseThem) {
   cut_off_filters();
   EXPECT_EQ(lose_packet(15s, 20s), Loss::kDropped);
