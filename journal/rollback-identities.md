@@ -25,8 +25,5 @@ overrides each move from their own servers to the resulting ones, and only then 
 **Evidence.** `rules_test --gtest_filter='RollbackModel*' --gtest_repeat=25`: 100,000 steps against the model, 100,000 of exact undo, and
 25,000 rounds of later edits. The model has unique names and unshared addresses; the other two add renames, shared addresses and copies.
 
-**Limit.** A rollback across several pushes follows a rename only by the first and the last set, so it can restore a block that was
-ended under a name in between.
-
 **Cost.** A replaced item has up to three hashes instead of two, and two of them a version of 16 bytes. A full log of 1 MB becomes up to
 about 3.6 MB (computed), which each node stores with each version. Repeating a `mode` command after a push makes one more version.

@@ -28,6 +28,13 @@ const Server* find_owner(const Spec& spec, const ServerMode& mode) {
   return servers.size() == 1 ? servers.data() : nullptr;
 }
 
+/// Returns the key of an override whose owner has `name_hash`, a result of hash_server_name.
+uint64_t hash_owned_key(uint64_t name_hash, const Rule& rule) {
+  return name_hash + hash_item(Rule{.match = {.source = rule.match.source, .source_ports = rule.match.source_ports}});
+}
+
+uint64_t hash_owned_key(uint64_t name_hash, const ServerMode& /*mode*/) { return ~name_hash; }
+
 /// The parser names such a rule by its index in the file.
 bool has_generated_name(const Rule& rule) {
   constexpr std::string_view kPrefix = "rule-";
@@ -74,6 +81,10 @@ class OverrideRollback {
         merged_(merged),
         result_(result) {
     for (const Server& server : restored.servers) restored_names_.insert(hash_server_name(server));
+    for (const ServerRename& rename : log.renames) {
+      latest_names_[rename.former_identity] = rename.latest_identity;
+      former_names_[rename.latest_identity].push_back(rename.former_identity);
+    }
   }
 
   template <typename Item>
@@ -150,7 +161,14 @@ class OverrideRollback {
            std::ranges::count(find_servers(merged_, owner->address), *owner) != 0;
   }
 
-  bool may_be_removed(const auto& item, std::span<const uint64_t> keys) const {
+  bool may_be_removed(const auto& item, std::vector<uint64_t> keys) const {
+    const Server* owner = find_owner(restored_, item);
+    // The log links each former name of a server with its latest one.
+    if (const auto latest = latest_names_.find(owner == nullptr ? 0 : hash_server_name(*owner));
+        latest != latest_names_.end()) {
+      keys.push_back(hash_owned_key(latest->second, item));
+      for (const uint64_t name_hash : former_names_.at(latest->second)) keys.push_back(hash_owned_key(name_hash, item));
+    }
     const auto is_recorded = [this](uint64_t hash) { return std::ranges::binary_search(recorded_hashes_, hash); };
     const auto is_later_removal = [&](uint64_t key) {
       return is_recorded(key) && !log_.is_restored_edit_before(key, restored_.version);
@@ -191,6 +209,8 @@ class OverrideRollback {
   const Succession to_merged_{current_, current_plan_};
   const Succession to_current_{restored_, undone_plan_};
   HashSet restored_names_;
+  absl::flat_hash_map<uint64_t, uint64_t> latest_names_;
+  absl::flat_hash_map<uint64_t, std::vector<uint64_t>> former_names_;
 };
 
 }  // namespace
@@ -200,13 +220,12 @@ uint64_t hash_override_key(const Spec& spec, const Rule& rule) {
   if (owner == nullptr || owner->name.empty()) {
     return has_generated_name(rule) ? hash_item(Rule{.match = rule.match}) : hash_identity(rule);
   }
-  const Match source{.source = rule.match.source, .source_ports = rule.match.source_ports};
-  return hash_server_name(*owner) + hash_item(Rule{.match = source});
+  return hash_owned_key(hash_server_name(*owner), rule);
 }
 
 uint64_t hash_override_key(const Spec& spec, const ServerMode& mode) {
   const Server* owner = find_owner(spec, mode);
-  return owner == nullptr || owner->name.empty() ? hash_identity(mode) : ~hash_server_name(*owner);
+  return owner == nullptr || owner->name.empty() ? hash_identity(mode) : hash_owned_key(hash_server_name(*owner), mode);
 }
 
 void roll_back_overrides(const Spec& current, const ChangeLog& log, const Spec& restored, bool may_lack_removals,

@@ -127,6 +127,21 @@ TEST_F(RollbackTest, KeepsTheBlocksAtBothAddressesOfAName) {
   EXPECT_EQ(get_spec().rules, blocks);
 }
 
+TEST_F(RollbackTest, RestoresNoOverrideThatWasEndedUnderANameInBetween) {
+  push_servers({alice});
+  apply_confirmed(Block{kSource, "alice", 60});
+  apply_confirmed(SetMode{"alice", Mode::kBypass});
+  const Push rollback = make_rollback();
+  push_servers({make_server(1, "udp/1", "second")});
+  apply_confirmed(Unblock{kSource, "second"});
+  apply_confirmed(SetMode{"second", std::nullopt});
+  push_servers({make_server(1, "udp/1", "third")});
+  apply_confirmed(rollback);
+  EXPECT_THAT(get_spec().servers, ElementsAre(alice));
+  EXPECT_THAT(get_spec().rules, IsEmpty());
+  EXPECT_THAT(get_spec().modes, IsEmpty());
+}
+
 TEST_F(RollbackTest, NeedsTheLastUpdateOfAFeedThatThePushReplaced) {
   push_spec(make_spec(2, "[lists.a]\nasns = 1\nfetched = '10.0.0.1'"));
   apply_confirmed(FeedUpdate{"a", get_spec().feeds.at("a").source, {kSource}});
