@@ -215,7 +215,7 @@ function renderAttackFigures(attack) {
       ],
     ]),
     createCard("Attack traffic", [
-      createCharts(attack.traffic, "A version before 0.2.0 recorded this attack, without its course."),
+      createCharts(attack.traffic, "A version before 0.3.0 recorded this attack, without its course."),
       createNote(
         "Packets without a session. Some are forwarded, within the server's budget, because a joining player's first packets look the same.",
       ),
