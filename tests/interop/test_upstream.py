@@ -39,7 +39,7 @@ diversion_hold = "{HOLD_SECONDS}s"
 """
 ECHO_PORT = 7777
 FLOODED_SERVER = TCP_SERVER
-CLOSED_PORTS = "0-3477,3479-4432,4434-7000,7002-7776,7778-8302,8304-65535"
+CLOSED_PORTS = "0-3477,4434-7000,8304-65535"  # The widest ranges, as many as fit into one rule.
 OWN_FLOW_PORT = 40000
 REMOTE_SERVICE = "203.0.113.8"
 MATCHED_PAYLOAD_SIZE = 300  # A rule for NTP reflection includes this length.
@@ -191,7 +191,7 @@ def check_escalation(site: RoutedSite, players: Players, provider: Provider) -> 
     assert players.list_loss_times(join_time) == []
     players.payload_size = 64
     players.add_server_flow(OWN_FLOW_PORT, 123)
-    narrow_rule = first_rule.replace("..65535; sport", f"..{OWN_FLOW_PORT - 1},{OWN_FLOW_PORT + 1}..65535; sport")
+    narrow_rule = first_rule.replace(closed_ports, f"0..3477,8304..{OWN_FLOW_PORT - 1},{OWN_FLOW_PORT + 1}..65535")
     wait_until(lambda: provider.get_announcements() == {narrow_rule})
     state_count, narrow_time = len(provider.history), time.monotonic()
     players.payload_size = MATCHED_PAYLOAD_SIZE

@@ -45,6 +45,15 @@ MONLIST_REPLY_LENGTH = 468
 ETHERNET_HEADER_LENGTH = 14
 
 
+def normalize_components(text: str) -> str:
+    """Rewrites the comparisons that BIRD prints for open ranges as FIRST..LAST."""
+    text = re.sub(r"<= (\d+)", r"0..\1", text.replace(" || ", ","))
+    return "; ".join(
+        re.sub(r">= (\d+)", r"\1..255" if component.startswith("icmp") else r"\1..65535", component)
+        for component in text.split("; ")
+    )
+
+
 def convert_flow_rule(components: str, attributes: str) -> str:
     """Returns the nftables rules for a route as BIRD prints it. They also count the players' packets that match."""
     ip, icmp = ("ip6", "icmpv6") if ":" in components else ("ip", "icmp")
@@ -109,7 +118,8 @@ class Provider:
         rules = {}
         for route in re.split(r"\n(?=\S)", self.query_bird("show route table all all")):
             if flow := re.match(r"flow[46] \{ (.*?) ?\}", route):
-                rules[flow[1]] = convert_flow_rule(flow[1], route)
+                components = normalize_components(flow[1])
+                rules[components] = convert_flow_rule(components, route)
             elif prefix := re.match(r"[\d.]+/\d+", route):
                 is_blackhole = "(65535,666)" in route
                 rules[f"{'blackhole' if is_blackhole else 'route'} {prefix[0]}"] = (

@@ -71,7 +71,14 @@ protocol static {{ ipv{v} {{ table diverted{v}; }}; igp table gateways{v}; route
 protocol kernel {{
   kernel table {table};
   scan time 2;
-  ipv{v} {{ table diverted{v}; export where dest != RTD_UNREACHABLE; }};
+  # Without a filter, a diversion must stay and drop, or the `throw` route of its on-demand prefix would apply.
+  ipv{v} {{
+    table diverted{v};
+    export filter {{
+      if dest = RTD_UNREACHABLE then {{ if net.len = 0 then reject; dest = RTD_BLACKHOLE; }}
+      accept;
+    }};
+  }};
 }}
 )",
                      "v"_a = family.version, "length"_a = family.filter_prefix.length,
@@ -164,7 +171,7 @@ std::string format_anycast(const RouterPlan& plan) {
         throw Error("--anycast announces the halves of each prefix, and {} has none; protect a shorter prefix",
                     to_string(prefix));
       }
-      for (const Prefix& half : split_prefix(prefix))
+      for (const Prefix& half : bgp::split_prefix(prefix))
         routes[0] += fmt::format("  route {} recursive {};\n", format_cidr(half), filters);
       routes[1] += fmt::format("  route {} recursive {};\n", format_cidr(prefix), filters);
     }

@@ -71,7 +71,7 @@ void validate_router(const RouterConfig& router) {
 void subtract_prefixes(const Prefix& prefix, std::span<const Prefix> holes, std::vector<Prefix>& parts) {
   if (holes.empty()) parts.push_back(prefix);
   if (holes.empty() || holes.front() == prefix) return;
-  const auto [low, high] = split_prefix(prefix);
+  const auto [low, high] = bgp::split_prefix(prefix);
   const size_t low_count = std::ranges::lower_bound(holes, high) - holes.begin();
   subtract_prefixes(low, holes.first(low_count), parts);
   subtract_prefixes(high, holes.subspan(low_count), parts);
@@ -136,12 +136,6 @@ std::string format_array(const auto& addresses) {
 }  // namespace
 
 std::string format_cidr(const Prefix& prefix) { return fmt::format("{}/{}", to_string(prefix.address), prefix.length); }
-
-std::array<Prefix, 2> split_prefix(const Prefix& prefix) {
-  const Prefix low{prefix.address, static_cast<uint8_t>(prefix.length + 1)};
-  const Address low_end = low.get_last_address();
-  return {low, {{low_end.high + (low_end.low == UINT64_MAX ? 1 : 0), low_end.low + 1}, low.length}};
-}
 
 RouterPlan make_router_plan(ClusterConfig cluster, const RouterConfig& router, const rules::Spec& rules) {
   validate_router(router);

@@ -52,8 +52,6 @@ RouterPlan make_router_plan(ClusterConfig cluster, const RouterConfig& router, c
 
 /// Returns ADDRESS/LENGTH, also for a host prefix.
 std::string format_cidr(const Prefix& prefix);
-/// Requires a prefix with more than one address.
-std::array<Prefix, 2> split_prefix(const Prefix& prefix);
 
 // These return the content of a file. They throw an Error if the daemon cannot carry out the plan.
 std::string format_tunnels_script(const RouterPlan& plan);

@@ -29,13 +29,20 @@ std::string format_route(const UnicastRoute& route, const Address& local_address
                      format_communities(route.communities));
 }
 
-std::string format_ranges(std::string_view component, const std::vector<Range>& ranges) {
+std::string format_ranges(std::string_view component, const std::vector<Range>& ranges,
+                          uint16_t value_max = UINT16_MAX) {
   std::vector<std::string> items;
   items.reserve(ranges.size());
-  for (const auto& [first, last] : ranges) {
-    items.push_back(first == last ? std::to_string(first) : fmt::format("{}..{}", first, last));
+  for (const Range& range : ranges) {
+    if (count_operators(range, value_max) == 2) {
+      items.push_back(fmt::format(">= {} && <= {}", range.first, range.last));
+    } else if (range.first == range.last) {
+      items.push_back(fmt::format("= {}", range.first));
+    } else {
+      items.push_back(range.first == 0 ? fmt::format("<= {}", range.last) : fmt::format(">= {}", range.first));
+    }
   }
-  return items.empty() ? "" : fmt::format(" {} {};", component, fmt::join(items, ", "));
+  return items.empty() ? "" : fmt::format(" {} {};", component, fmt::join(items, " || "));
 }
 
 std::string format_rule(const FlowRule& rule) {
@@ -44,7 +51,7 @@ std::string format_rule(const FlowRule& rule) {
   if (rule.source) components += fmt::format(" src {}/{};", to_string(rule.source->address), rule.source->length);
   if (rule.protocol) components += fmt::format(" {} {};", is_ipv4 ? "proto" : "next header", *rule.protocol);
   components += format_ranges("dport", rule.destination_ports) + format_ranges("sport", rule.source_ports);
-  components += format_ranges("icmp type", rule.icmp_types);
+  components += format_ranges("icmp type", rule.icmp_types, UINT8_MAX);
   if (rule.tcp_flags_mask != 0)
     components += fmt::format(" tcp flags {:#x}/{:#x};", rule.tcp_flags, rule.tcp_flags_mask);
   components += format_ranges("length", rule.packet_lengths);

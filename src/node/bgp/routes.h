@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -32,6 +33,13 @@ inline constexpr Address kIpv6Placeholder{0x0100'0000'0000'0000, 1};          //
 /// next hop of IPv6 prefixes. No packet is sent to it.
 constexpr Address map_to_ipv6(const Address& address) { return {0xfd5e'a3a1'0002'0000, address.to_ipv4()}; }
 
+/// Requires a prefix with more than one address.
+inline std::array<Prefix, 2> split_prefix(const Prefix& prefix) {
+  const Prefix low{prefix.address, static_cast<uint8_t>(prefix.length + 1)};
+  const Address low_end = low.get_last_address();
+  return {low, {{low_end.high + (low_end.low == UINT64_MAX ? 1 : 0), low_end.low + 1}, low.length}};
+}
+
 struct UnicastRoute {
   static constexpr uint32_t kPreferenceMax = 1000;
 
@@ -53,6 +61,11 @@ struct Range {
 
   auto operator<=>(const Range&) const = default;
 };
+
+/// Returns how many numeric operators (RFC 8955 section 4.2.1.1) encode `range` of a field with values to `value_max`.
+constexpr size_t count_operators(const Range& range, uint16_t value_max) {
+  return range.first == range.last || range.first == 0 || range.last == value_max ? 1 : 2;
+}
 
 /// A FlowSpec rule (RFC 8955 and 8956). A packet must match every component that is not empty.
 struct FlowRule {

@@ -29,6 +29,7 @@ struct Announcement {
   std::string block_name;      ///< Of the block that a diversion enforces; otherwise empty.
   /// A FlowSpec rule may match a service's port, and so a future player.
   bool includes_services = false;
+  uint64_t rule_version = 0;  ///< Of the rule set that permitted it. An older rule set is no reason to end it.
   WallTime start_time = 0;
   WallTime end_time = 0;
   WallTime hold = 0;            ///< A renewal moves `end_time` this far ahead.

@@ -10,6 +10,9 @@
 
 namespace seawall::upstream {
 
+/// Every node answers it with `{"is_ready": BOOLEAN}`.
+inline constexpr const char* kReadinessPath = "/v1/upstream/readiness";
+
 WallTime read_wall_time();
 
 /// A tracker's copy of the announcements. It uses only the admin API, so it needs no quorum: a change is sent to every
@@ -26,16 +29,27 @@ class AnnouncementReplica {
   std::shared_ptr<const AnnouncementSet> get_set() const;
   /// False until the other voters have been asked once, because the copy on disk may be outdated.
   bool is_synchronized() const { return is_synchronized_; }
-  /// Merges `draft`. Unless that only renews announcements, sends it to the other trackers, and returns how many voters
-  /// did not confirm.
-  size_t publish_set(const AnnouncementSet& draft);
+  /// False while the other nodes may have ended announcements without this one: it reaches no majority of the voters,
+  /// and its site's filters do not show that the quorum is lost for them too.
+  bool is_current() const { return failed_round_count_ < kFailedRoundCountMax; }
+  /// Merges `draft`. Unless that only renews announcements, sends it to the other trackers. It waits for no disk.
+  void publish_set(const AnnouncementSet& draft);
+  /// Returns whether an announcement has started or ended, or a command has changed it.
+  bool merge_announcements(const std::vector<Announcement>& announcements);
+  /// Has every tracker merge the set and write it to disk. Returns how many voters, this one included, did not confirm
+  /// that. Throws an HttpError if none did.
+  size_t commit_set();
   uint64_t get_disk_error_count() const { return disk_error_count_; }
 
  private:
-  /// Returns whether an announcement has started or ended, or a command has changed it.
-  bool merge_announcements(const std::vector<Announcement>& announcements);
-  void load_file();
-  void fetch_records();
+  static constexpr unsigned kFailedRoundCountMax = 3;
+
+  /// Returns how many voters did not confirm.
+  size_t send_records(const char* path);
+  void load_file_once();
+  /// Returns whether a majority of the voters has answered.
+  bool fetch_records();
+  bool is_quorum_lost_for_filters() const;
   void save_file();
 
   AdminApi& api_;
@@ -45,6 +59,9 @@ class AnnouncementReplica {
   std::shared_ptr<const AnnouncementSet> set_ = std::make_shared<AnnouncementSet>();
   std::atomic<bool> is_synchronized_ = false;
   std::atomic<uint64_t> disk_error_count_ = 0;
+  std::atomic<unsigned> failed_round_count_ = kFailedRoundCountMax;  ///< Consecutive ones.
+  std::once_flag load_flag_;
+  std::mutex file_mutex_;  ///< Guards the file and the next member.
   uint64_t saved_digest_ = 0;
   std::jthread thread_;
 };

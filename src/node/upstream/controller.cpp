@@ -45,12 +45,13 @@ std::vector<bgp::Range> to_bgp_ranges(const std::vector<Range>& ranges) {
   return converted;
 }
 
-void add_route(const Announcement& announcement, WallTime now, bgp::RouteSet& routes) {
+void add_route(const Announcement& announcement, const rules::Spec& spec, WallTime now, bgp::RouteSet& routes) {
   const FlowMatch& match = announcement.match;
-  if (announcement.kind != Kind::kFlowSpec && !announcement.is_probing(now)) {
-    routes.unicast_routes.push_back(
-        {.prefix = match.destination,
-         .communities = {announcement.kind == Kind::kBlackhole ? bgp::kBlackhole : bgp::kDiversion}});
+  if (announcement.kind == Kind::kDiversion) {
+    for (const Prefix& prefix : list_diversion_routes(match.destination, spec))
+      routes.unicast_routes.push_back({.prefix = prefix, .communities = {bgp::kDiversion}});
+  } else if (announcement.kind == Kind::kBlackhole && !announcement.is_probing(now)) {
+    routes.unicast_routes.push_back({.prefix = match.destination, .communities = {bgp::kBlackhole}});
   }
   // A blackhole has its rule from the start, so that the provider has applied it before the probe.
   if (announcement.kind != Kind::kFlowSpec && announcement.bits_per_second == 0) return;
@@ -211,11 +212,17 @@ size_t Controller::run_command(const std::function<void(Planner&)>& command, boo
     throw HttpError(kHttpConflict, "no [[router]] in cluster.toml has an asn, so no router would get the announcement");
   if (rules == nullptr || (has_bgp_router(context.get_cluster()) && !replica_.is_synchronized()))
     throw HttpError(kHttpUnavailable, fmt::format("{} is starting; try again", context.get_node().name));
-  const std::scoped_lock lock(flow_rule_mutex_);
-  Planner planner = make_planner(*rules);
-  command(planner);
-  return is_dry_run ? 0 : replica_.publish_set(planner.get_set());
+  {
+    const std::scoped_lock lock(flow_rule_mutex_);
+    Planner planner = make_planner(*rules);
+    command(planner);
+    if (is_dry_run) return 0;
+    replica_.merge_announcements(planner.get_set().list_all());
+  }
+  return replica_.commit_set();
 }
+
+bool Controller::is_node_ready() const { return api_.get_context().get_health(read_clock()) == Health::kReady; }
 
 void Controller::check_flow_rules() {
   CheckProgress& progress = flow_rule_progress_;
@@ -225,9 +232,11 @@ void Controller::check_flow_rules() {
   std::vector<SessionKey> keys;
   const bool has_all_keys = joins_.read_sessions(progress.next_join_index, flow_rules.empty() ? nullptr : &keys);
   if (rules == nullptr || !replica_.is_synchronized()) return;
+  const auto findings = get_findings();
+  // The table of another voter may have sessions that have ended. It scans again once it is ready.
+  if (!findings && !is_node_ready()) return progress.rules.reset();
   const bool are_rules_new = std::exchange(progress.rules, rules) != rules;
   const Instant now = read_clock();
-  const auto findings = get_findings();
   const auto samples = findings ? std::span(findings->samples) : std::span<const FloodSample>();
   std::vector<FlowMatch> fragment_matches;
   bool has_conflict = false;
@@ -306,23 +315,26 @@ void Controller::announce_routes() {
   for (const auto& [name, kind] : kKindNames) active_count += set->count_active(kind, now);
   const size_t probing_count = std::ranges::count_if(
       set->list_active(Kind::kBlackhole, now), [now](const Announcement& entry) { return entry.is_probing(now); });
-  const auto inputs = std::tuple(set, rules->get_version(), active_count, probing_count);
+  const bool is_current = replica_.is_current();
+  const auto inputs = std::tuple(set, rules->get_version(), active_count, probing_count, is_current);
   if (inputs == announced_inputs_) return;
   bgp::RouteSet routes;
   std::map<std::string, std::string> texts;
   for (const auto& [name, kind] : kKindNames) {
+    // The router keeps a route while any tracker announces it. An outdated diversion harms no packet.
+    if (!is_current && kind != Kind::kDiversion) continue;
     // Voters that were cut off from each other may together have exceeded the limit.
     size_t free_count = get_kind_policy(config_, kind).count_max;
     for (const Announcement& announcement : set->list_active(kind, now)) {
       if (free_count == 0 || !find_prohibition(announcement, rules->get_spec()).empty()) continue;
       --free_count;
-      add_route(announcement, now, routes);
+      add_route(announcement, rules->get_spec(), now, routes);
       texts[announcement.get_id()] = to_string(announcement);
     }
   }
   const auto rule_diversions = get_rule_diversions();
   for (const RuleDiversions::Entry& entry : rule_diversions->get_entries())
-    add_route({.kind = Kind::kDiversion, .match = {entry.prefix}}, now, routes);
+    add_route({.kind = Kind::kDiversion, .match = {entry.prefix}}, rules->get_spec(), now, routes);
   speaker_.set_routes(std::move(routes));
   announced_inputs_ = inputs;
   for (const auto& [id, text] : texts) {
@@ -330,10 +342,11 @@ void Controller::announce_routes() {
   }
   for (const auto& [id, text] : std::exchange(announced_texts_, std::move(texts))) {
     const Announcement* ended = set->find_announcement(id);
+    std::string reason = ended == nullptr ? "" : ended->end_reason;
+    if (ended != nullptr && ended->is_active(now) && !is_current) reason = "this tracker is cut off from the cluster";
     spdlog::default_logger()
         ->clone("route_withdrawn")
-        ->info("{}: {}{}", id, text,
-               ended == nullptr || ended->end_reason.empty() ? "" : ", because " + ended->end_reason);
+        ->info("{}: {}{}", id, text, reason.empty() ? "" : ", because " + reason);
   }
 }
 

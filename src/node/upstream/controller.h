@@ -51,7 +51,7 @@ class Controller {
   /// The collector calls it once per measurement.
   void apply_policy(const Observation& observation, std::span<const attacks::AttackedTarget> targets);
 
-  /// Runs `command` on the current set. Unless `is_dry_run`, publishes the result and returns how many voters lack it.
+  /// Runs `command` on the current set. Unless `is_dry_run`, commits the result and returns how many voters lack it.
   size_t run_command(const std::function<void(Planner&)>& command, bool is_dry_run);
 
   /// Returns null unless this voter is the collector.
@@ -60,6 +60,7 @@ class Controller {
   /// Returns null without a rule set.
   std::shared_ptr<const RuleDiversions> get_rule_diversions() const;
   size_t count_established_sessions() const;
+  bool is_node_ready() const;
   std::vector<NamedValue> get_counters() const;
 
  private:
@@ -101,8 +102,9 @@ class Controller {
   CheckProgress block_progress_;
 
   // These belong to the thread that announces.
-  /// The set, the rule version and the numbers of active announcements and of probing blackholes.
-  std::tuple<std::shared_ptr<const AnnouncementSet>, uint64_t, size_t, size_t> announced_inputs_;
+  /// The set, the rule version, the numbers of active announcements and of probing blackholes, and whether it is
+  /// current.
+  std::tuple<std::shared_ptr<const AnnouncementSet>, uint64_t, size_t, size_t, bool> announced_inputs_;
   std::map<std::string, std::string> announced_texts_;  ///< By id.
 
   Wakeup wakeup_;

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "node/bgp/routes.h"
 #include "rules/formats/syntax.h"
 
 namespace seawall::upstream {
@@ -23,9 +24,14 @@ std::string get_text(const json& value) { return value.is_string() ? value.get<s
 std::vector<Range> parse_ports(const json& values) {
   std::vector<Range> ranges;
   for (const json& value : values) ranges.push_back(rules::parse_range(get_text(value), UINT16_MAX));
-  if (ranges.size() > FlowMatch::kRangeCountMax)
-    throw Error("a FlowSpec rule has at most {} port ranges, not {}", FlowMatch::kRangeCountMax, ranges.size());
   rules::sort_unique(ranges);
+  if (group_ranges(ranges).size() > 1) {
+    throw Error(
+        "the ports {} need more than the {} comparisons that routers accept in a FlowSpec rule, at two per range and "
+        "one "
+        "per port or range that ends at 0 or 65535; announce several rules",
+        fmt::join(format_ranges(ranges), ","), FlowMatch::kOperatorCountMax);
+  }
   return ranges;
 }
 
@@ -76,6 +82,23 @@ std::vector<Range> subtract_ranges(const std::vector<Range>& ranges, const std::
     result.back().last = port;
   }
   return result;
+}
+
+std::vector<std::vector<Range>> group_ranges(std::vector<Range> ranges) {
+  std::ranges::stable_sort(ranges, std::greater<>(), [](const Range& range) { return range.last - range.first; });
+  std::vector<std::vector<Range>> groups;
+  size_t free_count = 0;
+  for (const Range& range : ranges) {
+    const size_t operator_count = bgp::count_operators({range.first, range.last}, UINT16_MAX);
+    if (operator_count > free_count) {
+      groups.emplace_back();
+      free_count = FlowMatch::kOperatorCountMax;
+    }
+    groups.back().push_back(range);
+    free_count -= operator_count;
+  }
+  std::ranges::for_each(groups, std::ranges::sort);
+  return groups;
 }
 
 bool FlowMatch::omits_icmp_errors() const {

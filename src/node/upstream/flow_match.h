@@ -33,8 +33,8 @@ struct FloodSample {
 
 /// The packets that a FlowSpec rule selects. An empty condition is always met.
 struct FlowMatch {
-  /// Keeps a rule within the limits of routers' hardware.
-  static constexpr size_t kRangeCountMax = 16;
+  /// Per list of ports; see bgp::count_operators. FRR resets the session on which a rule with more arrives.
+  static constexpr size_t kOperatorCountMax = 5;
 
   Prefix destination;
   std::optional<Prefix> source;
@@ -67,5 +67,7 @@ bool contains_value(const std::vector<Range>& ranges, uint16_t value);
 bool overlaps_ranges(const std::vector<Range>& left, const std::vector<Range>& right);
 /// Returns the ports of `ranges` outside `removed`, in ascending order. Here, an empty result means none.
 std::vector<Range> subtract_ranges(const std::vector<Range>& ranges, const std::vector<Range>& removed);
+/// Distributes `ranges` over ascending lists that each fit into one rule. The widest ranges share the first list.
+std::vector<std::vector<Range>> group_ranges(std::vector<Range> ranges);
 
 }  // namespace seawall::upstream

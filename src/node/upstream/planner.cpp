@@ -62,8 +62,6 @@ bool may_include_services(const FlowMatch& match, bool is_manual) {
          (is_manual && match.source && match.source->length >= (match.source->address.is_ipv4() ? 8 : 16));
 }
 
-CheckedMatch make_checked_match(const Announcement& rule) { return {rule.match, !rule.includes_services}; }
-
 /// In the other modes, the table may lack running flows.
 bool is_enforced(const rules::Spec& spec, const Prefix& prefix) {
   const auto is_unenforced_prefix = [&](const rules::ProtectedPrefix& entry) {
@@ -108,6 +106,10 @@ size_t Planner::count_free_slots(Kind kind) const {
   return count_max - std::min(count_max, set_.count_active(kind, now_));
 }
 
+CheckedMatch Planner::make_checked_match(const Announcement& rule) const {
+  return {rule.match, !rule.includes_services, rule.rule_version > rules_.get_version()};
+}
+
 double Planner::get_flow_rule_rate() const {
   if (config_.uplinks.empty()) return 0;
   return kPassedShare * std::ranges::min(config_.uplinks, {}, &UplinkConfig::bits_per_second).bits_per_second /
@@ -144,6 +146,7 @@ bool Planner::start_automatically(Announcement proposal) {
     obstacles_.push_back(fmt::format("{} would exceed {}", to_string(proposal), policy.count_key));
     return false;
   }
+  proposal.rule_version = rules_.get_version();
   proposal.start_time = now_;
   proposal.end_time = now_ + proposal.hold;
   set_.store_change(std::move(proposal), now_);
@@ -208,21 +211,23 @@ void Planner::divert_blocked_sessions() {
   if (prefixes.empty() || std::ranges::none_of(rules_.get_rules(), is_site_block)) return;
   std::map<Address, const rules::Rule*> blocks;
   sessions_.scan_sessions(prefixes, [&](const SessionKey& key) {
-    const Packet typical_packet{.source = key.remote,
-                                .destination = key.server,
-                                .ip_length = 100,
-                                .source_port = key.remote_port,
-                                .destination_port = key.server_port,
-                                .protocol = static_cast<uint8_t>(key.transport),
-                                .ttl = 60,
-                                .tcp_flags = key.transport == Transport::kTcp ? uint8_t{kTcpAck} : uint8_t{0}};
-    if (const auto index = rules_.find_block_rule(typical_packet)) blocks[key.server] = &rules_.get_rules()[*index];
+    const Packet endpoints{.source = key.remote,
+                           .destination = key.server,
+                           .source_port = key.remote_port,
+                           .destination_port = key.server_port};
+    rules_.get_block_rules().visit_endpoint_matches(endpoints, [&](uint32_t rule_index) {
+      const rules::Rule& block = rules_.get_rules()[rule_index];
+      if (!is_site_block(block) || !contains_value(block.match.protocols, static_cast<uint8_t>(key.transport)))
+        return false;
+      blocks[key.server] = &block;
+      return true;
+    });
   });
   for (const auto& [address, block] : blocks) {
     Announcement diversion{
         .kind = Kind::kDiversion, .match = {rules::make_host_prefix(address)}, .block_name = block->name};
     const rules::ProtectedPrefix* entry = rules::find_protected_prefix(rules_.get_spec(), diversion.match.destination);
-    if (!is_site_block(*block) || entry == nullptr || !entry->is_on_demand) continue;
+    if (entry == nullptr || !entry->is_on_demand) continue;
     if (const Announcement* known = set_.find_announcement(diversion.get_id()); known && known->is_active(now_)) {
       renew_announcement(*known);
     } else if (2 * count_free_slots(Kind::kDiversion) > config_.diversion_count_max) {
@@ -256,12 +261,12 @@ std::vector<std::string> Planner::add_rule_parts(std::span<const CheckedMatch> s
   const std::vector<Exemptions> exemptions = find_exemptions(signatures, rules_.get_spec(), sessions_);
   std::vector<std::string> obstacles;
   for (size_t index = 0; index < signatures.size(); ++index) {
-    const auto& [match, must_spare_services] = signatures[index];
+    const FlowMatch& match = signatures[index].match;
     const size_t earlier_count = parts.size();
     const auto candidates = narrow_match(match, exemptions[index], samples);
     for (const WeightedMatch& part : candidates) {
       if (is_small(part, rate_min)) continue;
-      parts.push_back({part, !must_spare_services});
+      parts.push_back({part, !signatures[index].must_spare_services});
       std::erase_if(samples, [&](const FloodSample& sample) { return part.match.matches_sample(sample); });
     }
     if (parts.size() > earlier_count || exemptions[index].entries.empty()) continue;
@@ -344,24 +349,43 @@ void Planner::start_blackholes(const SiteTraffic& traffic, std::span<const Attac
 
 void Planner::end_prohibited() {
   for (const Announcement& announcement : set_.list_all()) {
-    if (!announcement.is_active(now_)) continue;
+    if (!announcement.is_active(now_) || announcement.rule_version > rules_.get_version()) continue;
     if (std::string reason = find_prohibition(announcement, rules_.get_spec()); !reason.empty())
       end_announcement(announcement, std::move(reason));
   }
 }
 
+std::vector<FlowMatch> Planner::list_successors(const Announcement& rule, const Exemptions& exemptions,
+                                                std::span<const FloodSample> samples) const {
+  std::vector<FlowMatch> parts;
+  if (rule.bits_per_second > 0) {
+    for (const WeightedMatch& part : narrow_match(rule.match, exemptions, samples)) parts.push_back(part.match);
+    if (!parts.empty() || !rule.is_manual) return parts;
+  }
+  // Parts by source may match no flood at all, so they leave half of the slots to later rules.
+  const size_t free_count = count_free_slots(Kind::kFlowSpec);
+  const size_t part_count_max =
+      std::max<size_t>(free_count - std::min<size_t>(free_count, config_.flowspec_count_max / 2), 1);
+  MatchRemainder remainder = subtract_exemptions(rule.match, exemptions, part_count_max);
+  parts = std::move(remainder.port_parts);
+  for (FlowMatch& part : remainder.source_parts) {
+    if (parts.size() < part_count_max) parts.push_back(std::move(part));
+  }
+  return parts;
+}
+
 void Planner::narrow_flow_rules(std::span<const FloodSample> samples) {
   const std::vector<Announcement> active_rules = set_.list_active(Kind::kFlowSpec, now_);
   std::vector<CheckedMatch> matches(active_rules.size());
-  std::ranges::transform(active_rules, matches.begin(), make_checked_match);
+  std::ranges::transform(active_rules, matches.begin(), std::bind_front(&Planner::make_checked_match, this));
   const std::vector<Exemptions> exemptions = find_exemptions(matches, rules_.get_spec(), sessions_);
   for (size_t index = 0; index < active_rules.size(); ++index) {
     if (exemptions[index].entries.empty()) continue;
     const Announcement& rule = active_rules[index];
     end_announcement(rule, "it matched " + exemptions[index].first_description);
-    for (const WeightedMatch& part : narrow_match(rule.match, exemptions[index], samples)) {
+    for (const FlowMatch& part : list_successors(rule, exemptions[index], samples)) {
       Announcement successor = rule;
-      successor.match = part.match;
+      successor.match = part;
       successor.start_time = now_;
       const Announcement* known = set_.find_announcement(successor.get_id());
       if (count_free_slots(Kind::kFlowSpec) == 0 || (known != nullptr && now_ < known->suspension_end)) continue;
@@ -372,6 +396,7 @@ void Planner::narrow_flow_rules(std::span<const FloodSample> samples) {
 
 Announcement Planner::start_manually(Announcement announcement, WallTime duration) {
   announcement.is_manual = true;
+  announcement.rule_version = rules_.get_version();
   announcement.includes_services = may_include_services(announcement.match, true);
   if (const std::string prohibition = find_prohibition(announcement, rules_.get_spec()); !prohibition.empty())
     throw Error("{}", prohibition);

@@ -52,7 +52,8 @@ class Planner {
 
   /// Ends what the rules no longer permit.
   void end_prohibited();
-  /// Replaces each FlowSpec rule that includes legitimate traffic by those of its parts that match `samples`.
+  /// Replaces each FlowSpec rule that includes legitimate traffic by its other parts. A rule that discards hides its
+  /// flood, and a command may precede it; the other rules keep only the parts that match `samples`.
   void narrow_flow_rules(std::span<const FloodSample> samples);
 
   // The commands throw an Error that says why they are refused.
@@ -73,6 +74,10 @@ class Planner {
   /// obstacles of the signatures without a part.
   std::vector<std::string> add_rule_parts(std::span<const CheckedMatch> signatures, double rate_min,
                                           std::vector<FloodSample>& samples, std::vector<RulePart>& parts) const;
+  CheckedMatch make_checked_match(const Announcement& rule) const;
+  /// Call it after `rule` has ended.
+  std::vector<FlowMatch> list_successors(const Announcement& rule, const Exemptions& exemptions,
+                                         std::span<const FloodSample> samples) const;
   void renew_announcement(Announcement announcement);
   void end_announcement(Announcement announcement, std::string reason);
 

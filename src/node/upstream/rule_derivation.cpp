@@ -4,9 +4,11 @@
 
 #include <bit>
 #include <bitset>
+#include <deque>
 #include <map>
 
 #include "attacks/prefix_namer.h"
+#include "node/bgp/routes.h"
 #include "rules/formats/syntax.h"
 #include "rules/model/reflector_ports.h"
 
@@ -166,16 +168,23 @@ std::optional<Prefix> find_free_prefix(const Address& source, const std::optiona
   return Prefix{{source.high & ~host_bits.high, (source.low & ~host_bits.low) | marker}, static_cast<uint8_t>(length)};
 }
 
-/// Returns a part of `match` that includes `sample` and none of `exemptions`. No exemption has one of `free_ports`.
+/// Returns the parts of `match` for the destination ports that no exemption has.
+std::vector<FlowMatch> list_port_parts(const FlowMatch& match, const Exemptions& exemptions) {
+  if ((match.protocol != kProtocolTcp && match.protocol != kProtocolUdp) || match.is_later_fragment) return {};
+  std::vector<Range> exempt_ports(exemptions.entries.size());
+  std::ranges::transform(exemptions.entries, exempt_ports.begin(), &Exemption::destination_ports);
+  std::vector<FlowMatch> parts;
+  for (std::vector<Range>& ranges : group_ranges(subtract_ranges(match.destination_ports, exempt_ports)))
+    parts.emplace_back(match).destination_ports = std::move(ranges);
+  return parts;
+}
+
+/// Returns a part of `match` that includes `sample` and none of `exemptions`.
 std::optional<FlowMatch> find_free_part(FlowMatch match, const Exemptions& exemptions,
-                                        const std::vector<Range>& free_ports, const FloodSample& sample) {
-  const auto range = std::ranges::lower_bound(free_ports, sample.destination_port, {}, &Range::last);
-  if (range != free_ports.end() && range->contains(sample.destination_port) && !sample.is_later_fragment) {
-    constexpr ptrdiff_t kCount = FlowMatch::kRangeCountMax;
-    const auto first = range - (range - free_ports.begin()) % kCount;
-    match.destination_ports.assign(first, first + std::min(kCount, free_ports.end() - first));
-    return match;
-  }
+                                        std::span<const FlowMatch> port_parts, const FloodSample& sample) {
+  const auto port_part =
+      std::ranges::find_if(port_parts, [&](const FlowMatch& part) { return part.matches_sample(sample); });
+  if (port_part != port_parts.end()) return *port_part;
   match.source = find_free_prefix(sample.source, match.source, exemptions);
   return match.source ? std::optional(match) : std::nullopt;
 }
@@ -228,9 +237,11 @@ std::vector<Exemptions> find_exemptions(std::span<const CheckedMatch> matches, c
   std::vector<PortSet> exempt_ports(matches.size());
   for (size_t index = 0; index < matches.size(); ++index) {
     const FlowMatch& match = matches[index].match;
-    if (matches[index].must_spare_services) add_services(match, spec, result[index]);
-    for (const rules::Rule& rule : spec.rules) {
-      if (rule.action == rules::Action::kAllow) add_allow_rule(match, rule, spec, result[index]);
+    if (!matches[index].has_newer_rules) {
+      if (matches[index].must_spare_services) add_services(match, spec, result[index]);
+      for (const rules::Rule& rule : spec.rules) {
+        if (rule.action == rules::Action::kAllow) add_allow_rule(match, rule, spec, result[index]);
+      }
     }
     for (const Exemption& exemption : result[index].entries) {
       if (!exemption.source) add_ports(exemption.destination_ports, exempt_ports[index]);
@@ -266,19 +277,37 @@ std::vector<Exemptions> find_exemptions(std::span<const CheckedMatch> matches, c
 std::vector<WeightedMatch> narrow_match(const FlowMatch& match, const Exemptions& exemptions,
                                         std::span<const FloodSample> samples) {
   if (exemptions.entries.size() > Exemptions::kCountMax) return {};
-  std::vector<Range> free_ports;
-  if ((match.protocol == kProtocolTcp || match.protocol == kProtocolUdp) && !match.is_later_fragment) {
-    std::vector<Range> exempt_ports(exemptions.entries.size());
-    std::ranges::transform(exemptions.entries, exempt_ports.begin(), &Exemption::destination_ports);
-    free_ports = subtract_ranges(match.destination_ports, exempt_ports);
-  }
+  const std::vector<FlowMatch> port_parts = list_port_parts(match, exemptions);
   MatchGroups parts;
   for (const FloodSample& sample : samples) {
     if (!match.matches_sample(sample)) continue;
-    const auto part = exemptions.entries.empty() ? match : find_free_part(match, exemptions, free_ports, sample);
+    const auto part = exemptions.entries.empty() ? match : find_free_part(match, exemptions, port_parts, sample);
     if (part) parts.add_sample(*part, sample);
   }
   return parts.list_heaviest_first();
+}
+
+MatchRemainder subtract_exemptions(const FlowMatch& match, const Exemptions& exemptions, size_t source_part_count_max) {
+  if (exemptions.entries.size() > Exemptions::kCountMax) return {};
+  MatchRemainder remainder{list_port_parts(match, exemptions)};
+  std::vector<Prefix> exempt_sources;
+  for (const Exemption& exemption : exemptions.entries) {
+    if (!exemption.source) return remainder;
+    exempt_sources.push_back(*exemption.source);
+  }
+  // Breadth first, so that the largest prefixes come first. Every global IPv6 source is in 2000::/3.
+  std::deque pending{
+      match.source.value_or(parse_prefix(match.destination.address.is_ipv4() ? "0.0.0.0/0" : "2000::/3"))};
+  for (; !pending.empty() && remainder.source_parts.size() < source_part_count_max; pending.pop_front()) {
+    const Prefix prefix = pending.front();
+    const auto contains_prefix = [&](const Prefix& exempt) { return rules::contains_prefix(exempt, prefix); };
+    if (std::ranges::none_of(exempt_sources, std::bind_front(overlaps_prefix, prefix))) {
+      remainder.source_parts.emplace_back(match).source = prefix;
+    } else if (std::ranges::none_of(exempt_sources, contains_prefix)) {
+      std::ranges::copy(bgp::split_prefix(prefix), std::back_inserter(pending));
+    }
+  }
+  return remainder;
 }
 
 }  // namespace seawall::upstream

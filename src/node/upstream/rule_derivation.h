@@ -39,6 +39,8 @@ struct CheckedMatch {
   FlowMatch match;
   /// The match must not include an open port, and so no future player.
   bool must_spare_services = false;
+  /// It was permitted by a newer rule set, so only sessions count against it.
+  bool has_newer_rules = false;
 
   /// Returns whether the match must spare only the sessions that are known to send fragments.
   bool spares_only_fragment_senders() const { return match.is_later_fragment && !must_spare_services; }
@@ -67,5 +69,13 @@ std::vector<Exemptions> find_exemptions(std::span<const CheckedMatch> matches, c
 /// either the exemptions' destination ports or their sources.
 std::vector<WeightedMatch> narrow_match(const FlowMatch& match, const Exemptions& exemptions,
                                         std::span<const FloodSample> samples);
+
+/// The parts of a match that include no exemption, for when samples cannot show where its flood is.
+struct MatchRemainder {
+  std::vector<FlowMatch> port_parts;    ///< Together, they have every destination port without an exemption.
+  std::vector<FlowMatch> source_parts;  ///< The largest source prefixes without an exemption, the largest first.
+};
+
+MatchRemainder subtract_exemptions(const FlowMatch& match, const Exemptions& exemptions, size_t source_part_count_max);
 
 }  // namespace seawall::upstream

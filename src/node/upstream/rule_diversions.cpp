@@ -1,5 +1,6 @@
 #include "node/upstream/rule_diversions.h"
 
+#include "node/bgp/routes.h"
 #include "rules/changes/overrides.h"
 #include "rules/formats/customer_format.h"
 
@@ -41,6 +42,26 @@ bool RuleDiversions::contains(const Address& address) const {
   const auto next =
       std::ranges::upper_bound(entries_, address, {}, [](const Entry& entry) { return entry.prefix.address; });
   return next != entries_.begin() && std::prev(next)->prefix.contains(address);
+}
+
+std::vector<Prefix> list_diversion_routes(const Prefix& destination, const rules::Spec& spec) {
+  constexpr unsigned kAddedLengthMax = 8;
+  const unsigned unrouted_length = destination.address.is_ipv4() ? 25 : 49;
+  const unsigned length_min =
+      destination.length + kAddedLengthMax >= unrouted_length ? unrouted_length : destination.length + 1U;
+  std::vector<Prefix> routes;
+  for (std::vector pending{destination}; !pending.empty();) {
+    const Prefix part = pending.back();
+    pending.pop_back();
+    const auto next = std::ranges::upper_bound(spec.protected_prefixes, part, {}, &rules::ProtectedPrefix::prefix);
+    if (part.length < length_min ||
+        (next != spec.protected_prefixes.end() && rules::contains_prefix(part, next->prefix))) {
+      std::ranges::reverse_copy(bgp::split_prefix(part), std::back_inserter(pending));
+    } else {
+      routes.push_back(part);
+    }
+  }
+  return routes;
 }
 
 }  // namespace seawall::upstream

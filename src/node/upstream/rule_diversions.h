@@ -30,4 +30,9 @@ class RuleDiversions {
   std::vector<Entry> entries_;
 };
 
+/// Returns the prefixes whose routes divert `destination`. No part contains a longer protected prefix, because the
+/// router's routes around that would take precedence. Also, where at most 256 parts suffice, they are longer than any
+/// prefix that the Internet routes: FRR has one best path per prefix, so a diversion would displace the router's own.
+std::vector<Prefix> list_diversion_routes(const Prefix& destination, const rules::Spec& spec);
+
 }  // namespace seawall::upstream

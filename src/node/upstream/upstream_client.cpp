@@ -1,6 +1,7 @@
 #include "node/upstream/upstream_client.h"
 
 #include <mutex>
+#include <ranges>
 
 #include "node/attacks/attack_client.h"
 #include "node/upstream/announcement_replica.h"
@@ -35,7 +36,12 @@ json send_upstream_command(const ClusterConfig& cluster, const Secrets& secrets,
                            const json& body) {
   std::string last_error;
   // A voter that hangs would otherwise delay the command by its timeout.
-  for (const auto& [id, state] : fetch_voter_states(cluster, secrets)) {
+  const std::map<NodeId, json> states = fetch_voter_states(cluster, secrets);
+  std::vector<NodeId> ids;
+  std::ranges::copy(std::views::keys(states), std::back_inserter(ids));
+  // A ready voter has the current rules and sessions.
+  std::ranges::stable_partition(ids, [&](NodeId id) { return states.at(id).value("is_ready", false); });
+  for (const NodeId id : ids) {
     try {
       return AdminClient(*std::ranges::find(cluster.nodes, id, &NodeConfig::id), secrets)
           .post_json("/v1/upstream/voter/" + command, body, kCommandTimeout);

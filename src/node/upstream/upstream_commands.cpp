@@ -65,7 +65,8 @@ Flood fetch_flood(AdminApi& api, const Controller& controller, const std::string
 
 json describe_state(AdminApi& api, Controller& controller) {
   json state{{"records", controller.get_replica().get_set()->list_all()},
-             {"session_count", controller.count_established_sessions()}};
+             {"session_count", controller.count_established_sessions()},
+             {"is_ready", controller.is_node_ready()}};
   if (const auto diversions = controller.get_rule_diversions()) {
     json& listed = state["rule_diversions"] = {{"count", diversions->get_entries().size()}, {"first", json::array()}};
     for (const auto& [prefix, cause] : diversions->get_entries() | std::views::take(kListedRuleDiversionCountMax))
@@ -126,6 +127,11 @@ json run_announce(AdminApi& api, Controller& controller, const json& body) {
     flood = fetch_flood(api, controller, body["attack"]);
   }
   return apply_command(controller, body, [&](Planner& planner) {
+    if (requested.kind != Kind::kDiversion && !body.value("dry_run", false) && !controller.get_replica().is_current()) {
+      throw HttpError(kHttpUnavailable,
+                      fmt::format("{} reaches too few nodes to announce a {}; see `seawall status`",
+                                  api.get_context().get_node().name, format_enum(requested.kind, kKindNames)));
+    }
     std::vector announcements =
         flood ? planner.propose_flow_rules(flood->traffic, flood->targets) : std::vector{requested};
     if (announcements.empty()) {

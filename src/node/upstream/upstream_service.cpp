@@ -21,6 +21,9 @@ UpstreamService::UpstreamService(AdminApi& api, std::vector<const AddressSampler
   }
   if (node.is_voter) add_command_routes(api, *controller_);
   add_report_route(std::move(samplers));
+  api.add_route("GET", kReadinessPath, Scope::kAdmin, [&api](const HttpRequest&, HttpResponse& response) {
+    response.send_json({{"is_ready", api.get_context().get_health(read_clock()) == Health::kReady}});
+  });
   // The reply names the sessions that rules had to spare.
   api.add_route("GET", "/v1/upstream", Scope::kSessionsRead,
                 [&api](const HttpRequest& request, HttpResponse& response) {

@@ -42,6 +42,13 @@ class BlockMatcher {
            std::ranges::any_of(later_parts_, [&](const Matcher& part) { return part.visit_matches(packet, visit); });
   }
 
+  /// See Matcher::visit_endpoint_matches.
+  template <typename Visit>
+  bool visit_endpoint_matches(const Packet& packet, Visit&& visit) const {
+    const auto visit_part = [&](const Matcher& part) { return part.visit_endpoint_matches(packet, visit); };
+    return visit_part(first_part_) || std::ranges::any_of(later_parts_, visit_part);
+  }
+
  private:
   template <auto GetAddresses>
   [[gnu::always_inline]] bool may_list(const Address& address) const {

@@ -93,7 +93,7 @@ TEST_P(BgpSpeakerTest, AnnouncesExactlyTheLastSet) {
                       HasSubstr("BGP.next_hop: 192.0.2.200"), HasSubstr("BGP.med: 850"),
                       HasSubstr("BGP.next_hop: 2001:db8:1::1"), HasSubstr("(64800,2)"),
                       HasSubstr("dst 198.51.100.7/32; src 198.18.0.0/15; proto 17; dport 1000..2000,3000; sport 123; "
-                                "length 400..65535;"),
+                                "length >= 400;"),
                       HasSubstr("(generic, 0x80060000, 0x46160000)"),
                       HasSubstr("dst 2001:db8::7/128; next header 6; tcp flags 0x2/0x2 && 0x0/0x10;"),
                       HasSubstr("dst 198.51.100.8/32; fragment is_fragment;")));

@@ -253,6 +253,32 @@ TEST_F(PlannerTest, BlockForEveryServerDivertsWhereItMatchesASession) {
   EXPECT_THAT(obstacles, ElementsAre(HasSubstr("198.51.100.12/32 for the block cheater would exceed half")));
 }
 
+TEST_F(PlannerTest, BlockForEveryServerDivertsWhateverItsConditionsOnPackets) {
+  rule_text += "[[rule]]\naction = 'block'\nsource = '203.0.113.7'\nprotocol = 'udp'\nlength = '500-1500'\n";
+  rule_text += "[[rule]]\naction = 'block'\nsource = '203.0.113.8'\nprotocol = 'tcp'\n";
+  add_session("203.0.113.7", 40000, kServer, 27015);
+  add_session("203.0.113.8", 40000, "198.51.100.11", 27015);
+  run_step(&Planner::divert_blocked_sessions);
+  EXPECT_THAT(list_texts(Kind::kDiversion), ElementsAre("to 198.51.100.10/32"));
+}
+
+TEST(DiversionRoutes, ContainNoLongerProtectedPrefixAndEqualNoRouteOfTheInternet) {
+  const rules::Spec spec =
+      rules::parse_rules(std::string(kRules) + "[[protected]]\nprefix = '198.51.100.32/27'\n", "rules");
+  const auto list_routes = [&](const char* destination) {
+    std::vector<std::string> texts;
+    for (const Prefix& prefix : list_diversion_routes(parse_prefix(destination), spec))
+      texts.push_back(to_string(prefix));
+    return texts;
+  };
+  EXPECT_THAT(list_routes("198.51.100.0/24"),
+              ElementsAre("198.51.100.0/27", "198.51.100.32/27", "198.51.100.64/26", "198.51.100.128/25"));
+  EXPECT_THAT(list_routes(kServer), ElementsAre("198.51.100.10/32"));
+  EXPECT_THAT(list_routes("2001:db8::/48"), ElementsAre("2001:db8::/49", "2001:db8:0:8000::/49"));
+  EXPECT_EQ(list_routes("10.0.0.0/17").size(), 256);
+  EXPECT_EQ(list_routes("10.0.0.0/16").size(), 2);
+}
+
 TEST(RuleDiversions, CoverTheOnDemandDestinationsOfRulesThatDropAndNotesNameTheOtherRules) {
   const auto parse_spec = [](const std::string& rule_list) {
     return rules::parse_rules("rule = [" + rule_list + "]\n" + kRules, "rules");
@@ -334,6 +360,57 @@ TEST_F(PlannerTest, LaterSessionOrServiceNarrowsARule) {
   expect_no_session_limited();
   EXPECT_GT(compute_limited_share(), 0.98);
   EXPECT_THAT(list_texts(), testing::Contains(HasSubstr("port 0-99,101-27014,27016-32767")));
+}
+
+TEST_F(PlannerTest, DiscardingRuleIsNarrowedWithoutSamples) {
+  add_flood(kServer, 123, 0, 468);
+  add_flood(kServer, 123, 27015, 468);
+  add_portless_flood("198.51.100.11", kProtocolUdp, 1500, true);
+  announce(Kind::kFlowSpec, {{"destination", kServer}, {"protocol", "udp"}, {"source_ports", {123}}});
+  add_session("203.0.113.7", 123, kServer, 27015);
+  run_step([](Planner& planner) { planner.narrow_flow_rules({}); });
+  expect_no_session_limited();
+  EXPECT_NEAR(compute_limited_share(), 2.0 / 3, 0.01);
+  EXPECT_EQ(list_texts().size(), config.flowspec_count_max / 2);
+
+  set = {};
+  announce(Kind::kFlowSpec, {{"destination", "198.51.100.11"}, {"protocol", "udp"}, {"fragment", true}});
+  fragment_senders = {{parse_address("203.0.113.7"), parse_address("198.51.100.11"), 40000, 27015}};
+  run_step([](Planner& planner) { planner.narrow_flow_rules({}); });
+  EXPECT_NEAR(compute_limited_share(), 1.0 / 3, 0.01);
+  for (const Announcement& rule : set.list_active(Kind::kFlowSpec, now))
+    EXPECT_FALSE(rule.match.matches_session(fragment_senders[0]));
+}
+
+TEST_F(PlannerTest, OlderRulesEndNoAnnouncementButSessionsStillDo) {
+  const std::string older_rules = rule_text;
+  rule_text.replace(0, rule_text.find('\n'), "version = 2");
+  rule_text += "[[protected]]\nprefix = '198.51.100.8/29'\nservices = ['tcp/1']\nblackhole = true\n";
+  announce(Kind::kBlackhole, {{"destination", kServer}});
+  announce(Kind::kFlowSpec, {{"destination", kServer}, {"protocol", "udp"}});
+  for (const Announcement& entry : std::exchange(set, {}).list_all()) set.merge_announcement(json(entry));
+  rule_text = older_rules;
+  const auto check_announcements = [](Planner& planner) {
+    planner.end_prohibited();
+    planner.narrow_flow_rules({});
+  };
+  run_step(check_announcements);
+  EXPECT_EQ(list_texts(Kind::kBlackhole).size(), 1);
+  EXPECT_THAT(list_texts(), ElementsAre("udp to 198.51.100.10/32"));
+  add_session("203.0.113.7", 123, kServer, 40000);
+  run_step(check_announcements);
+  expect_no_session_limited();
+}
+
+TEST_F(PlannerTest, NoRuleHasMoreOperatorsThanRoutersAccept) {
+  rule_text += "[[server]]\naddress = '198.51.100.10'\nservices = ['udp/100', 'udp/9000', 'udp/20000', 'udp/40000']\n";
+  add_flood(kServer, 123, 0, 468);
+  escalate();
+  EXPECT_THAT(list_texts(),
+              ElementsAre(HasSubstr("port 0-99,101-8999 "), HasSubstr("port 9001-19999,20001-39999,40001-65535 ")));
+  expect_refusal(Kind::kFlowSpec,
+                 {{"destination", kServer}, {"protocol", "udp"}, {"destination_ports", {"1-2", "4-5", "7-8"}}},
+                 "announce several rules");
 }
 
 TEST_F(PlannerTest, NoRuleMatchesAnyOfManyRandomSessions) {
