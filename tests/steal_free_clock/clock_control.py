@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from quiet_gate import QuietGate
 from steal_time import StealMonitor, read_steal_seconds
 
 CLOCK_VARIABLE = "SEAWALL_STEAL_FREE_CLOCK"
@@ -39,6 +40,7 @@ class Clock:
 class ClockPlugin:
     def __init__(self) -> None:
         self.clock = Clock(os.environ[CLOCK_VARIABLE]) if CLOCK_VARIABLE in os.environ else None
+        self.gate = QuietGate()
         self.module_path: Path | None = None
         self.start_lag_seconds = self.start_steal_seconds = 0.0
         self.timings: dict[str, dict[str, Any]] = {}
@@ -51,6 +53,8 @@ class ClockPlugin:
             has_module_fixture = item.get_closest_marker("xdist_group") is not None
             if uses_kernel_clock or item.path != self.module_path or not has_module_fixture:
                 self.clock.set_suspended(True)
+                if int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1)) > 1 and self.gate.must_wait():
+                    self.gate.wait_until_quiet()
             self.clock.set_suspended(uses_kernel_clock)
             self.start_lag_seconds = self.clock.get_lag_seconds()
         self.module_path = item.path

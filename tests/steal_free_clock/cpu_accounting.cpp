@@ -41,10 +41,10 @@ StealAccount::StealAccount(int cpu) : cpu_(cpu) {
     declared_stalls_.open(path);
     if (!declared_stalls_) throw std::runtime_error(std::string("cannot open the declared stalls ") + path);
   }
-  previous_steal_ns_ = read_steal_ns();
+  previous_times_ = read_times();
 }
 
-int64_t StealAccount::read_steal_ns() {
+CpuTimes StealAccount::read_times() {
   for (std::string text; has_declared_stalls() && std::getline(declared_stalls_, text);) {
     partial_record_ += text;
     if (declared_stalls_.eof()) break;  // An append that crosses a page becomes visible in two parts.
@@ -56,20 +56,25 @@ int64_t StealAccount::read_steal_ns() {
     if (cpu == cpu_) declared_ns_ += static_cast<int64_t>((end_seconds - start_seconds) * kSecondNs);
   }
   declared_stalls_.clear();
-  return read_cpu_times(cpu_).steal_ns + declared_ns_;
+  CpuTimes times = read_cpu_times(cpu_);
+  times.steal_ns += declared_ns_;
+  return times;
 }
 
 int64_t StealAccount::prove_stall(int64_t duration_ns) {
-  int64_t steal_ns = read_steal_ns();
-  if (has_declared_stalls() && steal_ns - previous_steal_ns_ + kStatUnitNs < duration_ns) {
+  CpuTimes times = read_times();
+  if (has_declared_stalls() && times.steal_ns - previous_times_.steal_ns + kStatUnitNs < duration_ns) {
     // The tool frees the CPU before its record is written, if it must wait for the file's lock.
     std::this_thread::sleep_for(std::chrono::milliseconds(2));
-    steal_ns = read_steal_ns();
+    times = read_times();
   }
-  const int64_t balance_ns = steal_ns - std::exchange(previous_steal_ns_, steal_ns) - overdraft_ns_;
+  const CpuTimes previous = std::exchange(previous_times_, times);
+  const int64_t balance_ns = times.steal_ns - previous.steal_ns - overdraft_ns_;
   const int64_t proved_ns = std::min(duration_ns, balance_ns + kStatUnitNs);
   overdraft_ns_ = std::max<int64_t>(proved_ns - balance_ns, 0);
-  return proved_ns;
+  // A host that wakes a halted CPU late reports only a part of that as steal time.
+  const int64_t executed_ns_max = times.busy_ns - previous.busy_ns + kStatUnitNs;
+  return std::max(proved_ns, duration_ns - executed_ns_max);
 }
 
 }  // namespace seawall::steal_free_clock

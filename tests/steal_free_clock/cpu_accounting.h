@@ -18,8 +18,8 @@ struct CpuTimes {
 
 CpuTimes read_cpu_times(int cpu);
 
-/// Compares one CPU's stalls with its steal time. Their proved parts never add up to more than the steal time plus
-/// one unit of /proc/stat.
+/// Compares one CPU's stalls with its steal time. A part of a stall is proved by steal time, with an overdraft of one
+/// unit of /proc/stat, or by exceeding the time in which the CPU has executed any of this machine's code.
 class StealAccount {
  public:
   explicit StealAccount(int cpu);
@@ -30,13 +30,14 @@ class StealAccount {
   int64_t prove_stall(int64_t duration_ns);
 
  private:
-  int64_t read_steal_ns();
+  /// Counts the declared stalls as steal time.
+  CpuTimes read_times();
 
   int cpu_;
   std::ifstream declared_stalls_;
   std::string partial_record_;
   int64_t declared_ns_ = 0;
-  int64_t previous_steal_ns_ = 0;
+  CpuTimes previous_times_;
   /// The proved time minus the steal time, which /proc/stat rounds down.
   int64_t overdraft_ns_ = 0;
 };

@@ -1,30 +1,29 @@
 #include "tests/steal_free_clock/heartbeat.h"
 
-#include <immintrin.h>
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <chrono>
+#include <climits>
 #include <thread>
 
 namespace seawall::steal_free_clock {
 namespace {
 
-struct Pace {
-  int64_t interval_ns = 0;
-  int64_t grant_ns = 0;  ///< The longest part of one proved stall that the command can observe.
-};
-constexpr Pace kQuietPace{kMillisecondNs, 5 * kMillisecondNs};
-/// Applies for kNoisyDurationNs after a proved stall of over kQuietPace's grant, because the grants of stalls add up.
-constexpr Pace kNoisyPace{400'000, 1'200'000};
+constexpr std::chrono::milliseconds kBeatInterval{1};
+/// The longest part of one proved stall that the command can observe.
+constexpr int64_t kQuietGrantNs = 5 * kMillisecondNs;
+/// Applies for kNoisyDurationNs after a proved stall of over kQuietGrantNs, because the grants of stalls add up.
+constexpr int64_t kNoisyGrantNs = 2'500'000;
 constexpr int64_t kNoisyDurationNs = kSecondNs;
-/// The grant of a heartbeat that waits for another, so that overlapping stalls do not cost a whole grant each.
-constexpr int64_t kWaitingGrantNs = 50'000;
 /// The grant of a busy CPU. CpuTimes::busy_ns rises within this time.
 constexpr int64_t kBusyGrantNs = 20 * kMillisecondNs;
 /// Steal time that is older than this proves no stall.
 constexpr int64_t kAccountingIntervalNs = 50 * kMillisecondNs;
-/// A waiting heartbeat reads /proc/stat this often.
-constexpr int64_t kBusyCheckIntervalNs = kMillisecondNs;
+/// /proc/stat is read this often for a late heartbeat.
+constexpr int64_t kBusyCheckIntervalNs = 4 * kMillisecondNs;
 /// Bounds what a run of tests can lose on the kernel's clock between two suspensions.
 constexpr int64_t kLagMaxNs = 600 * kSecondNs;
 
@@ -56,6 +55,8 @@ void advance_clock(SharedClock& clock, int64_t limit_ns, int64_t time_min_ns) {
     clock.segments[index % SharedClock::kSegmentCount] = segment;
     if (!clock.head_index.compare_exchange_strong(head_index, index)) continue;
     clock.lag_ns = segment.lag_ns;
+    if (clock.get_segment(head_index).is_held(read_clock_ns()))
+      syscall(SYS_futex, &clock.head_index, FUTEX_WAKE, INT_MAX);
     return;
   }
 }
@@ -65,12 +66,12 @@ int64_t Heartbeat::record_beat() {
   const int64_t kernel_ns = read_clock_ns();
   const int64_t time_ns = head.to_test_time(kernel_ns);
   const int64_t absence_ns = kernel_ns - beat_kernel_ns_;
-  const bool has_stalled = absence_ns > std::max(grant_ns_, kNoisyPace.grant_ns);
+  const bool has_stalled = absence_ns > grant_ns_;
   int64_t time_min_ns = kernel_ns - kLagMaxNs;
   if (has_stalled || kernel_ns - account_kernel_ns_ > kAccountingIntervalNs) {
     account_kernel_ns_ = kernel_ns;
     const int64_t proved_ns = account_.prove_stall(has_stalled ? absence_ns - grant_ns_ : 0);
-    if (proved_ns > kQuietPace.grant_ns) noisy_end_ns = kernel_ns + kNoisyDurationNs;
+    if (proved_ns > kQuietGrantNs) noisy_end_ns = kernel_ns + kNoisyDurationNs;
     if (has_stalled) time_min_ns = std::max(time_min_ns, beat_time_ns_ + absence_ns - proved_ns);
   }
   if (time_min_ns > time_ns) advance_clock(clock_, time_min_ns, time_min_ns);
@@ -82,6 +83,9 @@ int64_t Heartbeat::record_beat() {
 
 void Heartbeat::release_if_busy(int64_t time_ns) {
   if (account_.has_declared_stalls()) return;  // The declaring tool keeps the CPU busy.
+  const int64_t kernel_ns = read_clock_ns();
+  if (kernel_ns - busy_check_ns_ < kBusyCheckIntervalNs) return;
+  busy_check_ns_ = kernel_ns;
   const int64_t busy_ns = read_cpu_times(cpu_).busy_ns;
   const int64_t previous_busy_ns = stalled_busy_ns_.exchange(busy_ns);
   if (previous_busy_ns >= 0 && busy_ns > previous_busy_ns) limit_ns_ = time_ns + kBusyGrantNs;
@@ -100,30 +104,17 @@ void Heartbeat::wait_while_suspended(const std::stop_token& stop) {
 void Heartbeat::run(std::deque<Heartbeat>& heartbeats, const std::stop_token& stop) {
   const auto get_limit = [](const Heartbeat& heartbeat) { return heartbeat.limit_ns_.load(); };
   const auto find_latest = [&]() -> Heartbeat& { return *std::ranges::min_element(heartbeats, {}, get_limit); };
-  const auto grant = [&](int64_t grant_ns) { limit_ns_ = beat_time_ns_ + (grant_ns_ = grant_ns); };
-  int64_t wait_start_ns = 0;
-  int64_t busy_check_ns = 0;
   while (!stop.stop_requested()) {
     if (clock_.is_suspended != 0) {
       wait_while_suspended(stop);
-      wait_start_ns = beat_time_ns_ = beat_kernel_ns_ = read_clock_ns();
+      beat_time_ns_ = beat_kernel_ns_ = read_clock_ns();
     }
     const int64_t time_ns = record_beat();
-    grant(kWaitingGrantNs);
-    Heartbeat& latest = find_latest();
-    if (get_limit(latest) <= time_ns && beat_kernel_ns_ - wait_start_ns < kHoldDurationMaxNs) {
-      if (beat_kernel_ns_ - busy_check_ns > kBusyCheckIntervalNs) {
-        busy_check_ns = beat_kernel_ns_;
-        latest.release_if_busy(time_ns);
-      }
-      _mm_pause();
-      continue;
-    }
-    if (get_limit(latest) > time_ns) wait_start_ns = beat_kernel_ns_;
-    const Pace& pace = beat_kernel_ns_ < noisy_end_ns ? kNoisyPace : kQuietPace;
-    grant(pace.grant_ns);
+    grant_ns_ = beat_kernel_ns_ < noisy_end_ns ? kNoisyGrantNs : kQuietGrantNs;
+    limit_ns_ = time_ns + grant_ns_;
+    if (Heartbeat& latest = find_latest(); get_limit(latest) <= time_ns) latest.release_if_busy(time_ns);
     advance_clock(clock_, get_limit(find_latest()));
-    std::this_thread::sleep_for(std::chrono::nanoseconds(pace.interval_ns));
+    std::this_thread::sleep_for(kBeatInterval);
   }
   limit_ns_ = INT64_MAX;
 }

@@ -16,8 +16,8 @@ int64_t read_clock_ns(clockid_t clock = CLOCK_MONOTONIC);
 void advance_clock(SharedClock& clock, int64_t limit_ns, int64_t time_min_ns = 0);
 
 /// Runs as a real-time thread on one CPU, and lets the clock advance by one grant at a time. While a heartbeat is
-/// late, the clock is held and the others occupy their CPUs, so the command gets no CPU time that the clock does not
-/// count. When it returns, the clock jumps by the part of the stall that StealAccount cannot prove.
+/// late, the clock is held, and a thread that reads it waits. When it returns, the clock jumps by the part of the stall
+/// that StealAccount cannot prove.
 class Heartbeat {
  public:
   Heartbeat(SharedClock& clock, int cpu) : clock_(clock), cpu_(cpu), account_(cpu) {}
@@ -43,6 +43,7 @@ class Heartbeat {
   alignas(64) std::atomic<int64_t> limit_ns_ = 0;
   /// CpuTimes::busy_ns as another heartbeat last read it during the present stall, or -1.
   std::atomic<int64_t> stalled_busy_ns_ = -1;
+  std::atomic<int64_t> busy_check_ns_ = 0;
 };
 
 }  // namespace seawall::steal_free_clock
