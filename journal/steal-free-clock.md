@@ -12,7 +12,7 @@ Two stalls of 50 ms fail a scenario, because BFD must detect a failure in 60 ms.
 | **Hold the clock, then count whatever `/proc/stat` does not show as steal** | Chosen |
 
 **Design.** The kernel learns of steal time only when the core returns, so the proof comes after the stall. The clock is held on suspicion,
-and jumps forward by the unproved part. Holding the other cores would turn every long kernel section into a pause of the whole cluster, so another
+and jumps forward by the unproved part. A jump after a long kernel section would look like a pause of the whole cluster, so another
 heartbeat releases a core as soon as its busy ticks rise, which takes about 10 ms.
 Steal time that is older than 50 ms proves nothing, and rounding is carried over as an overdraft, so it cannot add up.
 
@@ -31,9 +31,10 @@ nearly every run; see [the independent check](steal-free-clock-check.md). Its re
 
 **Spinning made the host's stalls worse.** At first the other cores spun during a stall, so that nothing gained CPU time. In the first full run, the host
 allowed about 13 of 32 cores and the spinning took 10 of them: steal time was 44 to 57% with the heartbeats and 13% without, alternating, and tests failed.
-Now a thread that reads a held clock sleeps. That run also showed that a host which wakes a halted core late reports only about half of it as steal time,
+Letting a thread sleep in a held clock starved it, because the next hold often began before it ran: one iteration waited 91 times, for 1.1 s.
+Now the other cores just run on. That run also showed that a host which wakes a halted core late reports only about half of it as steal time,
 so a stall is also proved by the absence of busy ticks. Because steal time rises with the suite's own load then, workers also wait for a quiet
 interval before a test.
 
-**Not covered.** A host that is merely slow; the CPU time that a thread gains without reading the clock; and a core that waits for a
+**Not covered.** A host that is merely slow; the CPU time that the other cores gain during a stall; and a core that waits for a
 lock which another worker's stolen core holds.

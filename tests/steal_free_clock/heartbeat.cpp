@@ -1,12 +1,7 @@
 #include "tests/steal_free_clock/heartbeat.h"
 
-#include <linux/futex.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <chrono>
-#include <climits>
 #include <thread>
 
 namespace seawall::steal_free_clock {
@@ -55,8 +50,6 @@ void advance_clock(SharedClock& clock, int64_t limit_ns, int64_t time_min_ns) {
     clock.segments[index % SharedClock::kSegmentCount] = segment;
     if (!clock.head_index.compare_exchange_strong(head_index, index)) continue;
     clock.lag_ns = segment.lag_ns;
-    if (clock.get_segment(head_index).is_held(read_clock_ns()))
-      syscall(SYS_futex, &clock.head_index, FUTEX_WAKE, INT_MAX);
     return;
   }
 }

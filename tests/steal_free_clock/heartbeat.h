@@ -16,7 +16,7 @@ int64_t read_clock_ns(clockid_t clock = CLOCK_MONOTONIC);
 void advance_clock(SharedClock& clock, int64_t limit_ns, int64_t time_min_ns = 0);
 
 /// Runs as a real-time thread on one CPU, and lets the clock advance by one grant at a time. While a heartbeat is
-/// late, the clock is held, and a thread that reads it waits. When it returns, the clock jumps by the part of the stall
+/// late, the clock is held. When it returns, the clock jumps by the part of the stall
 /// that StealAccount cannot prove.
 class Heartbeat {
  public:

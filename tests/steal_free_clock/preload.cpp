@@ -47,7 +47,6 @@ constinit const char* library_path = nullptr;
 
 /// Aborts on failure, because a process on the kernel's clock would disagree with the others.
 __attribute__((constructor)) void map_clock() {
-  ORIGINAL(syscall);
   ORIGINAL(execve);  // The child of vfork must not call dlsym.
   const char* path = std::getenv(kClockPathVariable);
   if (path == nullptr) return;
@@ -83,18 +82,8 @@ std::optional<int64_t> find_offset_ns(clockid_t clock) {
 int64_t read_test_ns(clockid_t clock = CLOCK_MONOTONIC) {
   const std::optional<int64_t> offset_ns = find_offset_ns(clock);
   if (!offset_ns) return read_kernel_ns(clock);
-  while (true) {
-    const uint64_t head_index = shared_clock->head_index.load(std::memory_order_acquire);
-    // Before the kernel's clock, which keeps the result monotonic.
-    const Segment head = shared_clock->get_segment(head_index);
-    const int64_t kernel_ns = read_kernel_ns(CLOCK_MONOTONIC);
-    if (!head.is_held(kernel_ns)) return head.to_test_time(kernel_ns) + *offset_ns;
-    // The caller gets no CPU time that the clock does not count. The futex is the low half of the index.
-    constexpr timespec kTimeout{0, 20 * kMillisecondNs};
-    const int previous_error = errno;
-    ORIGINAL(syscall)(SYS_futex, &shared_clock->head_index, FUTEX_WAIT, static_cast<uint32_t>(head_index), &kTimeout);
-    errno = previous_error;
-  }
+  const Segment head = shared_clock->get_head();  // Before the kernel's clock, which keeps the result monotonic.
+  return head.to_test_time(read_kernel_ns(CLOCK_MONOTONIC)) + *offset_ns;
 }
 
 /// Repeats `wait(remaining_ns)`, which returns whether it timed out, until `deadline_ns` has passed on `clock`.

@@ -26,10 +26,6 @@ struct Segment {
   int64_t limit_ns = 0;
   uint64_t previous_index = 0;  ///< Of the last segment with another `lag_ns`.
 
-  [[nodiscard]] bool is_held(int64_t kernel_ns) const {
-    return kernel_ns - lag_ns > limit_ns && kernel_ns - lag_ns - limit_ns < kHoldDurationMaxNs;
-  }
-
   [[nodiscard]] int64_t to_test_time(int64_t kernel_ns) const {
     const int64_t time_ns = kernel_ns - lag_ns;
     if (time_ns <= limit_ns) return time_ns;
