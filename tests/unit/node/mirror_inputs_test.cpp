@@ -28,12 +28,33 @@ TEST(MirrorInputs, TapIsFixed) {
   EXPECT_EQ(list_fixed_mirror_trackers(cluster, std::nullopt), NodeSet(0b010));
 }
 
-TEST(MirrorInputs, SwitchesAndGreAreFixedOnlyAtAnUnsharedAddress) {
+TEST(MirrorInputs, SwitchesAndGreAreFixedAtAnAddressThatAnyTrackerLacks) {
   ClusterConfig cluster = make_cluster();
-  EXPECT_EQ(list_fixed_mirror_trackers(cluster, 0), NodeSet());
+  EXPECT_EQ(list_fixed_mirror_trackers(cluster, 0), NodeSet(0b001));
   EXPECT_EQ(list_fixed_mirror_trackers(cluster, 2), NodeSet(0b100));
   cluster.mirror_sources = {Address::from_ipv4(9)};
-  EXPECT_EQ(list_fixed_mirror_trackers(cluster, std::nullopt), NodeSet(0b100));
+  EXPECT_EQ(list_fixed_mirror_trackers(cluster, std::nullopt), NodeSet(0b111));
+}
+
+TEST(MirrorInputs, SwitchesAndGreMoveAtTheAddressOfAllTrackers) {
+  ClusterConfig cluster = make_cluster();
+  cluster.mirror_sources = {Address::from_ipv4(9)};
+  cluster.nodes[2].packet_address = cluster.nodes[0].packet_address;
+  EXPECT_EQ(list_fixed_mirror_trackers(cluster, 0), NodeSet());
+}
+
+TEST(MirrorInputs, GreIsFixedAtAnUnspecifiedAddress) {
+  for (const Address& address : {Address::from_ipv4(0), Address{}}) {
+    ClusterConfig cluster = make_cluster();
+    for (NodeConfig& node : cluster.nodes) node.packet_address.address = address;
+    EXPECT_EQ(list_fixed_mirror_trackers(cluster, 0), NodeSet(0b001));
+  }
+}
+
+TEST(MirrorInputs, GreIsFixedAtTheOnlyTrackerOfASite) {
+  ClusterConfig cluster = make_cluster();
+  cluster.nodes[2].site = "third";
+  EXPECT_EQ(list_fixed_mirror_trackers(cluster, 2), NodeSet(0b100));
 }
 
 TEST(MirrorInputs, SwitchesSendNothingToALocationWithoutFilters) {
