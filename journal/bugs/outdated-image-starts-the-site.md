@@ -7,10 +7,10 @@
 **Cause:** Two voters' data, or two permits, started a view without a look at the filters' `last-insert`. The store discarded an image of an abandoned
 branch. A failed write of `last-insert` was not repeated.
 
-**Fix:** While a voter has no data, no unforced view starts below a recorded insert. A returning image resubmits its unexpired sessions, as a
-diverged node's table does. The write is repeated every second.
+**Fix:** While a voter has no data, no unforced view starts below a recorded insert. The write is repeated every second.
+An abandoned image is [still discarded](abandoned-image-revives-sessions.md).
 
 **Test:** `OutdatedImagesTest`, `ForgottenPermitsStartNoSecondHistoryBesideAFilterWithData`, `FailedWriteOfTheLastInsertIsRepeated`, and the simulator's `outdated-images`.
 
-**Cost:** After a power loss that also destroys one voter's disk, a filter has often recorded a later insert than the other two images have. The site then
-waits for `seawall cluster recover`, because it cannot tell a destroyed disk from a missing volume. The simulator's operator now runs that command.
+**Cost:** If a voter was down or had a failing disk, and a power loss then destroys a voter's disk, the site may wait for `seawall cluster recover`: it cannot
+tell a destroyed disk from a missing volume. The simulator's operator runs that command. [A healthy site does not wait](power-loss-and-one-lost-disk.md).

@@ -16,6 +16,8 @@ constexpr size_t kStepPartitionCountMax = 4;
 constexpr size_t kStepBytesMax = size_t{64} << 10;
 /// Inserts wait no longer for an image.
 constexpr Duration kPendingImageTimeout = std::chrono::seconds(10);
+/// A voter with a working disk syncs its image at this interval.
+constexpr Duration kImageSyncInterval = std::chrono::seconds(1);
 
 /// No primary activates a rule set above the stored one, so an image that does is damaged.
 bool has_valid_rule_versions(const ReplicatedState& state, std::span<const Record> later_records = {}) {
@@ -86,10 +88,24 @@ void ImageWriter::write_image() {
   if (has_table_to_store()) advance_images();
   if (committed_ || !has_table_to_store() || !does_other_voter_lack_image()) urgent_since_ = clock_.get_now();
   local_.summary.image_state = compute_state();
+  if (peers_.is_filter(peers_.get_local_id())) record_last_insert();
+}
+
+/// A record above every image stops a restart that lacks a voter's data. So while all voters write images, an insert is
+/// recorded only once they have had time to sync it. Otherwise an image may be outdated, and it is recorded at once.
+void ImageWriter::record_last_insert() {
   // Before the first activation there is no insert, and the bootstrap permits may start the site again.
-  if (peers_.is_filter(peers_.get_local_id()) && store_.is_verified() && store_.get_state().active_rules.version != 0 &&
-      std::exchange(local_.stored_last_insert, store_.get_last_insert()) != store_.get_last_insert()) {
-    environment_.store_last_insert(store_.get_last_insert());
+  if (store_.is_verified() && store_.get_state().active_rules.version != 0) {
+    const Version& newest = pending_inserts_.empty() ? local_.stored_last_insert : pending_inserts_.back().version;
+    if (newest != store_.get_last_insert()) pending_inserts_.push_back({clock_.get_now(), store_.get_last_insert()});
+  }
+  if (pending_inserts_.empty()) return;
+  const bool is_delayed = is_paced_ && local_.stored_last_insert.is_set() && !does_other_voter_lack_image();
+  while (!pending_inserts_.empty() &&
+         (!is_delayed || clock_.has_elapsed(pending_inserts_.front().time, kImageSyncInterval))) {
+    local_.stored_last_insert = pending_inserts_.front().version;
+    pending_inserts_.pop_front();
+    environment_.store_last_insert(local_.stored_last_insert);
   }
 }
 

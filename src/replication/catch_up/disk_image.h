@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "replication/catch_up/pace.h"
@@ -30,6 +31,12 @@ class ImageWriter {
     size_t log_bytes = 0;
   };
 
+  struct PendingInsert {
+    Instant time;
+    Version version;
+  };
+
+  void record_last_insert();
   void close_image(std::optional<Image>& image);
   void append_log(std::optional<Image>& image);
   [[nodiscard]] bool is_rewrite_due() const;
@@ -54,6 +61,8 @@ class ImageWriter {
   Bytes entries_;
   std::optional<Image> committed_;
   std::optional<Image> growing_;
+  /// A filter's inserts that are too recent to record, oldest first.
+  std::deque<PendingInsert> pending_inserts_;
   ImageId last_id_ = 0;
   TimeoutTicks written_timeouts_{};
   uint64_t generation_ = 0;

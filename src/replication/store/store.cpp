@@ -180,6 +180,8 @@ void Store::prepare_reload(const ReplicatedState& state) {
       !is_ancestor && merged.view != tip.view && !own_chain.contains(tip) && !state.chain.has_forgotten(merged);
   if (is_other_branch && phase_ != Phase::kEmpty) {
     report_divergence(fmt::format("version {} is not an ancestor of {}", format_version(merged), format_version(tip)));
+    // The image's ticks may be ahead of the surviving branch's, so no horizon shows which of its sessions have expired.
+    if (is_from_disk_) return discard();
   }
   while (!log_.get_tail().empty() && state.chain.contains(log_.get_tail().front().version)) log_.take_first_of_tail();
   // Two branches count their ticks apart, so while a recovery collects this node's sessions, its clock expires none.
