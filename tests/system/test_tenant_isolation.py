@@ -1,0 +1,105 @@
+"""What a tenant gets of its port's previous owner or of a removed neighbour, and what tenants leave on disk."""
+
+import re
+import signal
+import time
+from collections.abc import Iterator
+
+import packets
+import pytest
+from customer_site import CustomerSite, describe_server
+from local_cluster import LocalCluster, wait_until
+from probe_network import SERVER, SERVER_PORT, Network
+
+ATTACKER = "203.0.113.66"
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[CustomerSite]:
+    cluster = LocalCluster(tmp_path_factory.mktemp("isolation") / "cluster", "--filters", 2)
+    site = CustomerSite(cluster)
+    try:
+        cluster.start_nodes(*site.nodes)
+        cluster.wait_until_ready()
+        cluster.run("rules", "block", ATTACKER, "--for", "1h")
+        yield site
+    finally:
+        cluster.stop_nodes(*cluster.processes)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the time of the last packet is inferred from a session's value")
+def test_a_longer_class_reveals_no_player_of_the_previous_tenant(site: CustomerSite) -> None:
+    def put_server(tenant: str, suffix: str) -> None:
+        addresses = [{"address": SERVER, "services": [f"tcp/{SERVER_PORT}{suffix}"]}]
+        site.put_servers({"name": "game", "tenant": tenant, "addresses": addresses})
+
+    def list_classes(token: str = "") -> list[str]:
+        return [session["timeout_class"] for session in site.fetch_json("servers/game/sessions", token)["sessions"]]
+
+    put_server("first", "")
+    with Network(site.cluster) as network:
+        network.establish_session(40123)
+    put_server("second", "")
+    time.sleep(2)  # The time of an assignment is in whole seconds.
+    put_server("second", "@long")
+    wait_until(lambda: list_classes() == ["long"])
+    assert list_classes(site.create_token("second")) == []
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=False, reason="the only server of an address gets all its closed ports"
+)
+def test_a_server_gets_no_packet_to_the_port_of_a_removed_neighbour(site: CustomerSite) -> None:
+    site.put_servers(describe_server("red-1", "red", 27015), describe_server("blue-1", "blue", 27016))
+    site.fetch_json("servers/blue-1?confirm=1", method="DELETE")
+    time.sleep(0.6)  # Two readings of the samples.
+    site.send_packets(ATTACKER, 27016, 20)
+    site.send_packets("203.0.113.7", 27015, 1)
+    wait_until(lambda: site.fetch_json("servers/red-1/traffic")["totals"]["forwarded_packets"] > 0)
+    assert site.fetch_json("servers/red-1/traffic")["totals"]["dropped_packets"] == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a report gives its whole window to the current owner")
+def test_the_next_tenant_gets_no_sample_of_the_previous_attack(site: CustomerSite) -> None:
+    site.put_servers(describe_server("green-1", "green", 27017))
+    site.fetch_json("filter/traffic")
+    site.send_packets(ATTACKER, 27017, 200)
+    site.put_servers(describe_server("green-1", "white", 27017))
+    assert f"{packets.SERVER} udp/27017" not in site.fetch_json("filter/traffic")["services"]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the hazard needs the name to lose all its addresses")
+def test_replacing_one_of_two_addresses_of_a_customer_needs_confirmation(site: CustomerSite) -> None:
+    addresses = [{"address": f"198.51.100.{host}", "services": ["tcp/80"]} for host in (50, 51)]
+    site.put_servers({"name": "web", "tenant": "acme", "addresses": addresses})
+    arguments = ("198.51.100.50", "tcp/80", "--name", "other", "--tenant", "second", "--replace")
+    assert "--confirm" in site.cluster.run("rules", "add-server", *arguments, expected_exit_code=None).stderr
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="an earlier release decodes every file of the rule history")
+def test_the_history_that_earlier_releases_read_has_no_set_of_format_4(site: CustomerSite) -> None:
+    site.create_token("history")
+    version = site.fetch_json("status")["rule_version"]
+    directory = site.cluster.directory / "data/filter-1"
+    wait_until(lambda: list(directory.glob(f"rules-*-{version:020}")))
+    paths = [path for path in directory.iterdir() if re.fullmatch(r"rules-(history|edit)-\d{20}", path.name)]
+    assert not [path.name for path in paths if b"SWRS\4\0\0\0" in path.read_bytes()]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the first reading of samples counts for no server")
+def test_a_restarted_filter_counts_its_first_packets_for_their_server(site: CustomerSite) -> None:
+    def count_blocked_packets(path: str) -> int:
+        return sum(row["packets"] for row in site.fetch_json(path)["drop_reasons"] if row["name"] == "block_rule")
+
+    def send_until_ready() -> bool:
+        site.send_packets(ATTACKER, 27018, 1, filter_name="filter-2")
+        return site.cluster.get_nodes()["filter-2"]["state"] == "ready"
+
+    site.put_servers(describe_server("black-1", "black", 27018))
+    site.cluster.stop_nodes("filter-2", signal_number=signal.SIGTERM)
+    site.cluster.start_nodes("filter-2")
+    wait_until(send_until_ready)
+    site.send_packets(ATTACKER, 27018, 20, filter_name="filter-2")
+    end = site.fetch_json("traffic")["until"]
+    wait_until(lambda: any(point["time"] > end for point in site.fetch_json("traffic")["points"]))
+    assert count_blocked_packets("servers/black-1/traffic") >= 20
