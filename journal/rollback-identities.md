@@ -12,7 +12,7 @@ before the restored version counted like a later one. Two random tests failed on
 | Compare the records of the two logs | A push removes hashes and an edit adds them again, so equal lists prove nothing |
 | Give the existing `restored_version` fields the version of each edit | Chosen. They already mean "no precedence in a rollback to this version or later", also to f719d86. |
 
-A server is matched by its name if that is unique, and an override by its owner's name and its source. The current and the restored
+A server is matched by its name if that is unique, and an override by its owner's name and its source, and by its address if the name is shared. The current and the restored
 overrides each move from their own servers to the resulting ones, and only then are merged. An expiry is no edit.
 
 **What failed in the model.**

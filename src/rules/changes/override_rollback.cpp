@@ -41,6 +41,50 @@ bool has_generated_name(const Rule& rule) {
   return rule.name.starts_with(kPrefix) && std::ranges::all_of(rule.name.substr(kPrefix.size()), absl::ascii_isdigit);
 }
 
+/// Returns the key of an override whose owner has `address`, and shares the name of `name_hash` with another server.
+uint64_t hash_qualified_key(uint64_t name_hash, const Address& address, const auto& item) {
+  return hash_owned_key(name_hash + hash_identity(Server{address}), item);
+}
+
+uint64_t hash_unowned_key(const Rule& rule) {
+  return has_generated_name(rule) ? hash_item(Rule{.match = rule.match}) : hash_identity(rule);
+}
+
+uint64_t hash_unowned_key(const ServerMode& mode) { return hash_identity(mode); }
+
+/// `has_shared_name` tells whether another server of `spec` has the TransferKey of its argument.
+uint64_t hash_key(const Spec& spec, const auto& item, const auto& has_shared_name) {
+  const Server* owner = find_owner(spec, item);
+  if (owner == nullptr || owner->name.empty()) return hash_unowned_key(item);
+  const uint64_t name_hash = hash_server_name(*owner);
+  return has_shared_name(*owner) ? hash_qualified_key(name_hash, owner->address, item)
+                                 : hash_owned_key(name_hash, item);
+}
+
+/// Searches the servers, which for a few overrides is faster than a KeyIndex.
+uint64_t hash_single_key(const Spec& spec, const auto& item) {
+  return hash_key(spec, item, [&](const Server& owner) {
+    return std::ranges::count(spec.servers, get_transfer_key(owner), get_transfer_key) > 1;
+  });
+}
+
+/// Computes hash_override_key for many overrides of one set, whose servers must stay unchanged.
+class KeyIndex {
+ public:
+  explicit KeyIndex(const Spec& spec) : spec_(spec) {
+    for (const Server& server : spec.servers) ++server_counts_[get_transfer_key(server)];
+  }
+
+  bool has_shared_name(const Server& server) const { return server_counts_.at(get_transfer_key(server)) > 1; }
+  uint64_t get_key(const auto& item) const {
+    return hash_key(spec_, item, [this](const Server& owner) { return has_shared_name(owner); });
+  }
+
+ private:
+  const Spec& spec_;
+  absl::flat_hash_map<TransferKey, size_t> server_counts_;
+};
+
 // No edit sets or removes any other rule.
 bool is_override(const Rule& rule) { return is_timed_block(rule); }
 bool is_override(const ServerMode& /*mode*/) { return true; }
@@ -101,10 +145,10 @@ class OverrideRollback {
       const auto entry = restored_by_identity.find(hash_identity(item));
       const Item* earlier = entry == restored_by_identity.end() ? nullptr : entry->second;
       if (!is_later_edit(item, earlier)) {
-        older_items.emplace(hash_override_key(current_, item), get_address(item));
+        older_items.emplace(current_keys_.get_key(item), get_address(item));
         continue;
       }
-      kept_keys.insert(hash_override_key(current_, item));
+      kept_keys.insert(current_keys_.get_key(item));
       const bool is_unlisted = earlier != nullptr && to_merged_.move_item(item).empty() &&
                                find_servers(restored_, get_address(item)).empty();
       (is_unlisted ? unlisted_items : kept.*member).push_back(item);
@@ -117,10 +161,10 @@ class OverrideRollback {
     items.clear();
     ItemCounter omitted;
     for (Item item : restored_.*member) {
-      std::vector<uint64_t> keys{hash_override_key(restored_, item)};  // Those that it had, and would have now.
+      std::vector<uint64_t> keys{restored_keys_.get_key(item)};  // Those that it had, and would have now.
       bool is_in_effect = false;
       for (const Item& moved : follows_owner(item) ? to_current_.move_item(item) : std::vector{item}) {
-        keys.push_back(hash_override_key(current_, moved));
+        keys.push_back(current_keys_.get_key(moved));
         is_in_effect |= older_items.contains({keys.back(), get_address(moved)});
       }
       if (is_override(item) && !is_in_effect) {
@@ -137,10 +181,10 @@ class OverrideRollback {
     put_items(std::move(kept.*member), items);
 
     HashSet merged_keys;
-    for (const Item& item : items) merged_keys.insert({hash_identity(item), hash_override_key(merged_, item)});
+    for (const Item& item : items) merged_keys.insert({hash_identity(item), merged_keys_.get_key(item)});
     ItemCounter removed;
     for (const Item& item : current_.*member) {
-      if (!merged_keys.contains(hash_identity(item)) && !merged_keys.contains(hash_override_key(current_, item)))
+      if (!merged_keys.contains(hash_identity(item)) && !merged_keys.contains(current_keys_.get_key(item)))
         removed.add_item(item);
     }
     kept_counter.append_note(fmt::format("{} that stay as edits left them, unlike in the file", kind), result_.notes);
@@ -161,20 +205,31 @@ class OverrideRollback {
            std::ranges::count(find_servers(merged_, owner->address), *owner) != 0;
   }
 
-  bool may_be_removed(const auto& item, std::vector<uint64_t> keys) const {
-    const Server* owner = find_owner(restored_, item);
+  /// Returns the results of hash_server_name for all names that `server` has had.
+  std::vector<uint64_t> list_name_hashes(const Server& server) const {
     // The log links each former name of a server with its latest one.
-    if (const auto latest = latest_names_.find(owner == nullptr ? 0 : hash_server_name(*owner));
-        latest != latest_names_.end()) {
-      keys.push_back(hash_owned_key(latest->second, item));
-      for (const uint64_t name_hash : former_names_.at(latest->second)) keys.push_back(hash_owned_key(name_hash, item));
-    }
+    const auto latest = latest_names_.find(hash_server_name(server));
+    if (latest == latest_names_.end()) return {hash_server_name(server)};
+    std::vector<uint64_t> hashes = former_names_.at(latest->second);
+    hashes.push_back(latest->second);
+    return hashes;
+  }
+
+  bool may_be_removed(const auto& item, std::vector<uint64_t> keys) const {
     const auto is_recorded = [this](uint64_t hash) { return std::ranges::binary_search(recorded_hashes_, hash); };
     const auto is_later_removal = [&](uint64_t key) {
       return is_recorded(key) && !log_.is_restored_edit_before(key, restored_.version);
     };
-    // An earlier release records only the identity, without a version.
     const uint64_t identity = hash_identity(item);
+    if (const Server* owner = find_owner(restored_, item)) {
+      // A key without an address may be that of another server of the name, unless the edit was at this address.
+      const bool is_name_sufficient = !restored_keys_.has_shared_name(*owner) || is_later_removal(identity);
+      for (const uint64_t name_hash : list_name_hashes(*owner)) {
+        keys.push_back(hash_qualified_key(name_hash, owner->address, item));
+        if (is_name_sufficient || owner->name.empty()) keys.push_back(hash_owned_key(name_hash, item));
+      }
+    }
+    // An earlier release records only the identity, without a version.
     return (may_lack_removals_ && item.origin.is_edit) || std::ranges::any_of(keys, is_later_removal) ||
            (is_recorded(identity) && !log_.restored_versions_by_hash.contains(identity));
   }
@@ -208,6 +263,9 @@ class OverrideRollback {
   const ServerEditPlan undone_plan_ = compare_servers(restored_, current_);
   const Succession to_merged_{current_, current_plan_};
   const Succession to_current_{restored_, undone_plan_};
+  const KeyIndex current_keys_{current_};
+  const KeyIndex restored_keys_{restored_};
+  const KeyIndex merged_keys_{merged_};
   HashSet restored_names_;
   absl::flat_hash_map<uint64_t, uint64_t> latest_names_;
   absl::flat_hash_map<uint64_t, std::vector<uint64_t>> former_names_;
@@ -215,18 +273,9 @@ class OverrideRollback {
 
 }  // namespace
 
-uint64_t hash_override_key(const Spec& spec, const Rule& rule) {
-  const Server* owner = find_owner(spec, rule);
-  if (owner == nullptr || owner->name.empty()) {
-    return has_generated_name(rule) ? hash_item(Rule{.match = rule.match}) : hash_identity(rule);
-  }
-  return hash_owned_key(hash_server_name(*owner), rule);
-}
+uint64_t hash_override_key(const Spec& spec, const Rule& rule) { return hash_single_key(spec, rule); }
 
-uint64_t hash_override_key(const Spec& spec, const ServerMode& mode) {
-  const Server* owner = find_owner(spec, mode);
-  return owner == nullptr || owner->name.empty() ? hash_identity(mode) : hash_owned_key(hash_server_name(*owner), mode);
-}
+uint64_t hash_override_key(const Spec& spec, const ServerMode& mode) { return hash_single_key(spec, mode); }
 
 void roll_back_overrides(const Spec& current, const ChangeLog& log, const Spec& restored, bool may_lack_removals,
                          Spec& merged, ChangeResult& result) {

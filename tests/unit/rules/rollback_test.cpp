@@ -142,6 +142,85 @@ TEST_F(RollbackTest, RestoresNoOverrideThatWasEndedUnderANameInBetween) {
   EXPECT_THAT(get_spec().modes, IsEmpty());
 }
 
+class SharedNameRollbackTest : public RollbackTest {
+ protected:
+  void set_overrides(const char* address) {
+    apply_confirmed(Block{kSource, address, 60});
+    apply_confirmed(SetMode{address, Mode::kBypass});
+  }
+  void remove_overrides(const char* address) {
+    apply_confirmed(Unblock{kSource, address});
+    apply_confirmed(SetMode{address, std::nullopt});
+  }
+  void expect_overrides(const std::vector<Address>& expected) {
+    std::vector<Address> block_addresses;
+    std::vector<Address> mode_addresses;
+    for (const Rule& rule : get_spec().rules) block_addresses.push_back(rule.match.destination.prefixes.at(0).address);
+    for (const ServerMode& mode : get_spec().modes) mode_addresses.push_back(mode.address);
+    EXPECT_THAT(block_addresses, testing::UnorderedElementsAreArray(expected));
+    EXPECT_EQ(mode_addresses, expected);
+  }
+
+  const Server second = make_server(2, "udp/1", "alice");
+};
+
+TEST_F(SharedNameRollbackTest, RestoresTheOverridesOfARemovedServerBesideEditsOfTheOther) {
+  push_servers({alice, second});
+  set_overrides("192.0.2.1");
+  const Push rollback = make_rollback();
+  push_servers({second});
+  set_overrides("192.0.2.2");
+  apply_confirmed(rollback);
+  expect_overrides({alice.address, second.address});
+}
+
+TEST_F(SharedNameRollbackTest, RestoresNoEndedOverrideAfterAPushRemovedTheOtherServer) {
+  push_servers({alice, second});
+  set_overrides("192.0.2.1");
+  set_overrides("192.0.2.2");
+  const Push rollback = make_rollback();
+  remove_overrides("192.0.2.2");
+  push_servers({second});
+  apply_confirmed(rollback);
+  expect_overrides({alice.address});
+}
+
+TEST_F(SharedNameRollbackTest, RestoresNoEndedBlockAfterTheBlockOfTheOtherServerExpired) {
+  push_servers({alice, second});
+  apply_confirmed(Block{kSource, "192.0.2.2", 600});
+  apply_confirmed(Block{kSource, "192.0.2.1", 4});
+  const Push rollback = make_rollback();
+  push_servers({alice, second});
+  apply_confirmed(Unblock{kSource, "192.0.2.2"});
+  now += 10;
+  apply_confirmed(RemoveExpiredRules{});
+  apply_confirmed(rollback);
+  expect_overrides({});
+}
+
+TEST_F(SharedNameRollbackTest, RestoresNoOverrideThatWasEndedWhileTheNameWasUnique) {
+  push_servers({alice, second});
+  set_overrides("192.0.2.1");
+  set_overrides("192.0.2.2");
+  const Push rollback = make_rollback();
+  push_servers({second});
+  remove_overrides("192.0.2.2");
+  push_servers({alice, second});
+  apply_confirmed(rollback);
+  expect_overrides({alice.address});
+}
+
+TEST_F(SharedNameRollbackTest, RestoresNoOverrideThatWasEndedWhileTheNameWasShared) {
+  push_servers({second});
+  set_overrides("192.0.2.2");
+  const Push rollback = make_rollback();
+  push_servers({alice, second});
+  remove_overrides("192.0.2.2");
+  push_servers({second});
+  apply_confirmed(rollback);
+  expect_overrides({});
+}
+
 TEST_F(RollbackTest, NeedsTheLastUpdateOfAFeedThatThePushReplaced) {
   push_spec(make_spec(2, "[lists.a]\nasns = 1\nfetched = '10.0.0.1'"));
   apply_confirmed(FeedUpdate{"a", get_spec().feeds.at("a").source, {kSource}});
