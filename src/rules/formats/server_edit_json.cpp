@@ -29,6 +29,21 @@ std::vector<Service> parse_services(const json& object, const char* key) {
   return services;
 }
 
+/// The value of `key` is a list of services, or a boolean that stands for all or none of those of `server`.
+std::vector<Service> parse_kept_services(const json& object, const char* key, const Server& server) {
+  if (!object.contains(key) || !object[key].is_boolean()) return parse_services(object, key);
+  return object[key].get<bool>() ? server.policy->services : std::vector<Service>();
+}
+
+void write_kept_services(std::span<const Service> services, const char* key, const Server& server, json& object) {
+  const auto get_ports = [](const Service& service) { return std::pair(service.transport, service.ports); };
+  if (!services.empty() && std::ranges::equal(services, server.policy->services, {}, get_ports, get_ports)) {
+    object[key] = true;
+    return;
+  }
+  for (const Service& service : services) object[key].push_back(format_service(service));
+}
+
 Server parse_server(const json& object) {
   for (const char* key : {"address", "services"}) {
     if (!object.contains(key)) throw Error(R"(a server lacks the key "{}"; add it)", key);
@@ -97,10 +112,8 @@ json format_server_edit(const ServerEdit& edit) {
     const OmittedSettings omitted = edit.get_omitted_settings(index);
     if (omitted.is_name_omitted) object.erase("name");
     if (omitted.are_limits_omitted) object.erase("limits");
-    for (const Service& service : omitted.services_without_profile)
-      object["keep_profile"].push_back(format_service(service));
-    for (const Service& service : omitted.services_without_timeout)
-      object["keep_timeout"].push_back(format_service(service));
+    write_kept_services(omitted.services_without_profile, "keep_profile", edit.added_servers[index], object);
+    write_kept_services(omitted.services_without_timeout, "keep_timeout", edit.added_servers[index], object);
     if (const auto tenant = edit.tenants.find(edit.added_servers[index].name); tenant != edit.tenants.end())
       object["tenant"] = tenant->second;
   }
@@ -117,10 +130,11 @@ ServerEdit parse_server_edit(const json& body) {
                   .removes_all_others = body.value("remove_others", false)};
   for (const json& object : get_array(body, "add")) {
     require_json_object(object, {"address", "name", "services", "limits", "tenant", "keep_profile", "keep_timeout"});
-    edit.added_servers.push_back(parse_server(object));
+    const Server& server = edit.added_servers.emplace_back(parse_server(object));
     edit.omitted_settings.push_back({!object.contains("name"), !object.contains("limits"),
-                                     parse_services(object, "keep_profile"), parse_services(object, "keep_timeout")});
-    read_tenant(object, edit.added_servers.back().name, edit);
+                                     parse_kept_services(object, "keep_profile", server),
+                                     parse_kept_services(object, "keep_timeout", server)});
+    read_tenant(object, server.name, edit);
   }
   return edit;
 }

@@ -1,6 +1,7 @@
 #include "rules/formats/inventory.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <nlohmann/json.hpp>
 
@@ -94,8 +95,35 @@ TEST(Inventory, APortWithoutAProtocolColumnIsForTcpAndUdp) {
 
 TEST(Inventory, TransferredServerKeepsTheProfileAndTimeoutOfItsPorts) {
   const Spec spec = make_spec(R"({address = "192.0.2.1", name = "a", services = ["udp/27015:source@long"]})");
-  EXPECT_EQ(import_servers("ip,name,protocol,port\n192.0.2.2,a,udp,27015\n", spec, spec).at(0).policy,
-            spec.servers[0].policy);
+  EXPECT_EQ(import_servers("ip,name,protocol,port\n192.0.2.2,a,udp,27015\n", spec, spec),
+            make_spec(R"({address = "192.0.2.2", name = "a", services = ["udp/27015:source@long"]})").servers);
+}
+
+// Expected to fail: a row is validated before its consecutive ports are joined.
+TEST(Inventory, JoinsTheConsecutivePortsOfOneCell) {
+  std::string text = "ip,ports\n192.0.2.1,";
+  for (int port = 20'000; port < 20'600; ++port) text += std::to_string(port) + " ";
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(parse_inventory(text, "a.csv", make_spec(kTwoServers))), "parse_inventory");
+}
+
+// Expected to fail: a range keeps no setting of the joined range that contains it.
+TEST(Inventory, SecondImportKeepsTheProfileOfJoinedRanges) {
+  Spec spec = make_spec("{address = '192.0.2.1', services = ['udp/1000-1001:source', 'udp/1002-1003:source']}");
+  std::string text = "ip,ports\n";
+  for (int port = 1000; port < 2200; port += 2)
+    text += "192.0.2.1," + std::to_string(port) + "-" + std::to_string(port + 1) + "\n";
+  spec.servers = import_servers(text, spec, spec);
+  const std::vector<Server> reimported = import_servers(text, spec, spec);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reimported, spec.servers), "reimported");
+}
+
+TEST(Inventory, RequestStatesOnceThatAllPortsKeepTheirSettings) {
+  const Inventory inventory =
+      parse_inventory("ip,ports\n192.0.2.1,22 80 443 2022 9987 25565 27015 30033\n", "a.csv", make_spec(kTwoServers));
+  const ServerEdit edit{inventory.servers, {}, true, false, inventory.omitted_settings};
+  const nlohmann::json server = format_server_edit(edit).at("add").at(0);
+  EXPECT_EQ(server.at("keep_profile").dump(), "true");
+  EXPECT_EQ(server.at("keep_timeout").dump(), "true");
 }
 
 TEST(Inventory, ReadsWhatHostingPanelsExport) {
