@@ -1,5 +1,6 @@
 #include "rules/formats/prefix_list.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
@@ -45,6 +46,21 @@ bool resembles_address(std::string_view text) {
 bool is_single_address(std::string_view entry) { return entry.find_first_of("/-") == std::string_view::npos; }
 
 bool is_number(std::string_view text) { return !text.empty() && std::ranges::all_of(text, absl::ascii_isdigit); }
+
+/// Holds for IPV4:PORT and [IPV6]:PORT.
+bool is_endpoint(std::string_view text) {
+  const size_t colon = text.rfind(':');
+  return colon != std::string_view::npos && is_number(text.substr(colon + 1)) &&
+         (text.starts_with('[') || text.find(':') == colon) && resembles_address(text);
+}
+
+/// Holds for a name such as 192.0.2.1-static.example.net, whose last label has only letters.
+bool is_host_name(std::string_view text) {
+  if (text.ends_with('.')) text.remove_suffix(1);
+  const std::string_view last_label = text.substr(text.rfind('.') + 1);
+  return text.find_first_of(":/, ") == std::string_view::npos && last_label.size() > 1 &&
+         std::ranges::all_of(last_label, absl::ascii_isalpha);
+}
 
 /// A semicolon that a number or an address follows is a delimiter, and starts no comment.
 std::string_view remove_comment(std::string_view line) {
@@ -116,11 +132,16 @@ class PrefixCollector {
       if (event == json::parse_event_t::key) {
         position.key = normalize_heading(value.get_ref<const std::string&>());
         if (depth == 1) position.is_in_error = position.key == "error" || position.key == "errors";
+      } else if (event == json::parse_event_t::object_start) {
+        position.objects.push_back({.member_depth = depth + 1});
+      } else if (event == json::parse_event_t::object_end) {
+        finish_json_object(position.objects.back());
+        position.objects.pop_back();
       } else if (event == json::parse_event_t::array_start) {
         position.array_depth = std::min(position.array_depth, depth);
       }
       if (event != json::parse_event_t::array_start && depth <= position.array_depth) position.array_depth = INT_MAX;
-      if (event == json::parse_event_t::value) read_json_value(value, position);
+      if (event == json::parse_event_t::value) read_json_value(value, depth, position);
       // No value is kept, so the memory does not grow with the document.
       return event == json::parse_event_t::object_start || event == json::parse_event_t::array_start ||
              event == json::parse_event_t::key;
@@ -141,6 +162,7 @@ class PrefixCollector {
       throw Error("{} may be an error message that names an address; write a list of one address without other text",
                   quote_value(*possible_message_));
     }
+    if (has_json_address_ && !size_key_.empty()) possible_network_ = size_key_;
     if (possible_network_ && !has_unsized_address_) {
       throw Error("{} may state a network by its size or its ends; write ADDRESS/LENGTH or FIRST-LAST",
                   quote_value(*possible_network_));
@@ -149,9 +171,17 @@ class PrefixCollector {
   }
 
  private:
+  struct JsonObject {
+    int member_depth = 0;
+    std::string size_key;            ///< A key that states a network's size or start.
+    std::optional<Address> address;  ///< The first single one.
+    std::optional<Prefix> network;   ///< Of the last member that is a prefix or a range.
+  };
+
   struct JsonPosition {
-    std::string key;            ///< The last one, from normalize_heading.
-    int array_depth = INT_MAX;  ///< Of the outermost open array.
+    std::vector<JsonObject> objects = std::vector<JsonObject>(1);  ///< The document, and the open objects.
+    std::string key;                                               ///< The last one, from normalize_heading.
+    int array_depth = INT_MAX;                                     ///< Of the outermost open array.
     bool is_in_error = false;
   };
 
@@ -195,22 +225,44 @@ class PrefixCollector {
     if (!is_in_table && std::ranges::any_of(columns, has_letter)) possible_message_ = line;
   }
 
-  void read_json_value(const json& value, const JsonPosition& position) {
+  void read_json_value(const json& value, int depth, JsonPosition& position) {
     constexpr auto kSizeKeys =
         std::to_array<std::string_view>({"cidr", "mask", "masklen", "netmask", "prefix", "prefixlen", "prefixlength"});
     const std::string_view key = position.key;
     const std::string_view text = value.is_string() ? trim_spaces(value.get_ref<const std::string&>()) : "";
     if (position.is_in_error && !text.empty()) throw Error("the JSON reports the error {}", quote_value(text));
-    if ((value.is_number() || is_number(text)) && std::ranges::count(kSizeKeys, key) != 0) size_key_ = key;
-    const bool is_entry = resembles_address(text);
-    if (is_entry) add_entry(text);
-    if (is_entry && is_single_address(text)) {
-      has_json_address_ = true;
-      if (key.ends_with("mask") || key.starts_with("start") || key.ends_with("start") || key.starts_with("first"))
-        size_key_ = key;
-      if (position.array_depth == INT_MAX && prefixes_.size() == 1) possible_message_ = text;
+    JsonObject& object = position.objects.back();
+    if ((value.is_number() || is_number(text)) && std::ranges::count(kSizeKeys, key) != 0) object.size_key = key;
+    if (!resembles_address(text) || is_host_name(text)) return;
+    // An address with a port describes an entry, unless its key also has entries.
+    const bool has_port = is_endpoint(text);
+    const size_t key_hash = std::hash<std::string_view>()(key);
+    (has_port ? endpoint_key_hashes_ : entry_key_hashes_).insert(key_hash);
+    if ((has_port ? entry_key_hashes_ : endpoint_key_hashes_).contains(key_hash))
+      throw Error("{} is in a list of addresses both with and without a port; remove the ports", quote_value(text));
+    if (has_port) return;
+
+    const size_t index = prefixes_.size();
+    add_entry(text);
+    if (prefixes_.size() == index) return;
+    if (!is_single_address(text)) {
+      if (depth == object.member_depth) object.network = prefixes_[index];
+      return;
     }
-    if (has_json_address_ && !size_key_.empty()) possible_network_ = size_key_;
+    has_json_address_ = true;
+    if (key.ends_with("mask") || key.starts_with("start") || key.ends_with("start") || key.starts_with("first"))
+      object.size_key = key;
+    if (key.ends_with("mask")) return prefixes_.pop_back();
+    if (!object.address) object.address = prefixes_.back().address;
+    if (position.array_depth == INT_MAX && prefixes_.size() == 1) possible_message_ = text;
+  }
+
+  /// A size is redundant if its object also has the whole network.
+  void finish_json_object(const JsonObject& object) {
+    const bool is_complete =
+        object.network && (!object.address || (object.network->address <= *object.address &&
+                                               *object.address <= object.network->get_last_address()));
+    if (!is_complete && !object.size_key.empty()) size_key_ = object.size_key;
   }
 
   void add_entry(std::string_view text) {
@@ -255,7 +307,9 @@ class PrefixCollector {
   std::optional<std::string> possible_network_;  ///< The text that suggests that the addresses start networks.
   bool has_unsized_address_ = false;             ///< Some row refutes that.
   bool has_json_address_ = false;
-  std::string size_key_;  ///< A JSON key that states a network's size or start.
+  std::string size_key_;  ///< Of a JSON object that lacks its network.
+  absl::flat_hash_set<size_t> entry_key_hashes_;
+  absl::flat_hash_set<size_t> endpoint_key_hashes_;
 };
 
 }  // namespace

@@ -118,6 +118,28 @@ TEST(PrefixListForms, ReadsWhatPublishersWrite) {
   }
 }
 
+TEST(PrefixListForms, IgnoresJsonMembersThatDescribeAnEntry) {
+  for (const auto& [text, expected] : std::to_array<std::pair<const char*, const char*>>({
+           {R"([{"network": "192.0.2.64", "mask_len": 26, "cidr": "192.0.2.64/26", "mask": "255.255.255.192"}])",
+            "192.0.2.64\n192.0.2.64/26"},
+           {R"([{"prefix": "192.0.2.0/24", "parent": {}, "ip": "192.0.2.0", "cidr": 24}])", "192.0.2.0/24\n192.0.2.0"},
+           {R"([{"or_addresses": ["192.0.2.9:9001", "[2001:db8::1]:9001"], "exit_addresses": ["192.0.2.1"]}])",
+            "192.0.2.1"},
+           {R"([{"ip_address": "192.0.2.7", "hostname": "192.0.2.7-static.reverse.example.com"}])", "192.0.2.7"},
+       })) {
+    EXPECT_EQ(read_list(text), read_list(expected)) << text;
+  }
+  for (const char* text : {
+           R"([{"prefix": "192.0.2.0/24"}, {"ip": "198.51.100.0", "cidr": 24}])",
+           R"([{"parent": "192.0.2.0/24", "ip": "198.51.100.0", "cidr": 24}])",
+           R"([{"ip": "192.0.2.1:80"}, {"ip": "192.0.2.2"}])",
+           R"(["192.0.2.1:80", "192.0.2.2:80"])",
+           R"(["192.0.2.1", "192.0.2.2-192.0.2.x"])",
+       }) {
+    EXPECT_THROW(read_list(text), Error) << text;
+  }
+}
+
 TEST(PrefixListForms, RefusesALongLineOrValueBeforeItIsSplit) {
   for (const char* start : {"", "[\""}) {
     EXPECT_THAT([&] { read_list(start + std::string(2 << 20, ',')); },
