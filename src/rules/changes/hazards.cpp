@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "rules/changes/server_edit.h"
+#include "rules/lookup/source_limits.h"
 
 namespace seawall::rules {
 namespace {
@@ -96,6 +97,25 @@ void append_rate_hazards(const std::string& table, const Limits& old_limits, con
   }
 }
 
+/// Returns the limits `name` of `spec`. An unset source_flows_per_minute becomes the highest rate that the profiles of
+/// their services allow.
+ServerLimits resolve_limits(const Spec& spec, const std::string& name) {
+  ServerLimits limits = spec.limits.at(name);
+  uint32_t& rate = limits.source_flows_per_minute;
+  if (rate != 0) return limits;
+  const auto add_policy = [&](const Policy& policy) {
+    if (policy.limits_name != name) return;
+    for (const Service& service : policy.services) {
+      const auto profile = spec.profiles.find(service.profile_name);
+      const uint32_t profile_rate = profile == spec.profiles.end() ? 0 : profile->second.source_flows_per_minute;
+      rate = std::max(rate, profile_rate != 0 ? profile_rate : kDefaultSourceFlowsPerMinute);
+    }
+  };
+  for (const ProtectedPrefix& prefix : spec.protected_prefixes) add_policy(prefix.policy);
+  for (const Server& server : spec.servers) add_policy(server.policy);
+  return limits;
+}
+
 /// Returns whether the rules that decide for a flow are the same, and in the same order.
 bool have_equal_deciding_rules(const Spec& old_spec, const Spec& new_spec) {
   const auto select_deciding = std::views::filter(
@@ -168,8 +188,8 @@ std::vector<std::string> find_hazards(const Spec& old_spec, const Spec& new_spec
   append_mode_hazards(old_spec, new_spec, hazards);
   append_rate_hazards("site", old_spec.site, new_spec.site, kSiteLimitFields, hazards);
   for (const auto& [name, limits] : new_spec.limits) {
-    if (old_spec.limits.contains(name))
-      append_rate_hazards("limits." + name, old_spec.limits.at(name), limits, kServerLimitFields, hazards);
+    if (old_spec.limits.contains(name) && old_spec.limits.at(name) != limits)
+      append_rate_hazards("limits." + name, resolve_limits(old_spec, name), limits, kServerLimitFields, hazards);
   }
   return hazards;
 }

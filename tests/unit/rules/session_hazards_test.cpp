@@ -53,6 +53,18 @@ TEST(HazardsTest, IncludeTheRatesOfOneSource) {
               ElementsAre(HasSubstr("nearly all TCP and UDP")));
 }
 
+TEST(HazardsTest, CompareANewSourceRateWithThatOfTheProfiles) {
+  const auto find_rate_hazards = [](const std::string& service, int rate) {
+    const std::string text = "version = 1\nprotected = [{prefix = '192.0.2.0/24', services = '" + service +
+                             "'}]\nprofiles.own = {exchange = true, source_flows_per_minute = 70}\n";
+    return find_hazards(parse_rules(text, "old"),
+                        parse_rules(text + "limits.default.source_flows_per_minute = " + std::to_string(rate), "new"));
+  };
+  EXPECT_THAT(find_rate_hazards("udp/1", 1), ElementsAre(HasSubstr("from 15000 to 1")));
+  EXPECT_THAT(find_rate_hazards("udp/1:own", 1), ElementsAre(HasSubstr("from 70 to 1")));
+  EXPECT_THAT(find_rate_hazards("udp/1:own", 60), IsEmpty());
+}
+
 TEST(SessionHazardsTest, EnforcingOneServerExemptsOnlyItsOwnClosedPorts) {
   const std::string observed = "modes = {'192.0.2.1' = 'observe'}\n";
   const std::string first_closed = "server = [{address = '192.0.2.1', services = []}]";
