@@ -60,10 +60,11 @@ void fetch_new_feeds(const rules::Spec* active, rules::Push& push, bool is_confi
                      const std::function<void()>& reserve_memory) {
   if (rules::decode_header(push.encoded_spec).format < 3) return;  // It has no feed, and may be slow to decode.
   rules::Spec spec = rules::decode(push.encoded_spec);
-  for (const auto& [name, feed] : spec.feeds) {
+  for (auto& [name, feed] : spec.feeds) {
     std::vector<Prefix>& prefixes = spec.lists.at(name);
     if (active != nullptr && rules::has_feed_source(*active, name, feed.source)) {
-      if (!push.is_rollback) prefixes.clear();  // The primary keeps its own, or refuses the push if it has none.
+      feed.source = active->feeds.at(name).source;  // The order of its URLs is no change.
+      if (!push.is_rollback) prefixes.clear();      // The primary keeps its own, or refuses the push if it has none.
     } else if (prefixes.empty() || (active != nullptr && !push.is_rollback)) {
       reserve_memory();
       prefixes = fetch_feed(name, feed, is_confirmed, kCommandFetchTimeout);
