@@ -66,6 +66,16 @@ class Filter {
   bool has_fragments() const { return result_keys_ != batch_.keys.data(); }
   bool is_fragment(size_t index) const { return result_headers_[index].fragment != Fragment::kNone; }
 
+  /// Calls `visit(datagram)` for each first fragment of a session that the last classify_batch has accepted, even if
+  /// the FragmentBuffer holds it.
+  template <typename Visit>
+  void visit_session_fragments(Visit&& visit) const {
+    for (size_t index = 0; index < batch_.datagrams.size(); ++index) {
+      if (batch_.headers[index].fragment == Fragment::kFirst && batch_.verdicts[index].reason == Reason::kEstablished)
+        visit(batch_.datagrams[index]);
+    }
+  }
+
   /// Return the indexes of the last batch's datagrams that are to be forwarded, and challenged, in order.
   std::span<const uint32_t> get_forwarded_indexes() const { return {forwarded_indexes_.data(), forwarded_count_}; }
   std::span<const uint32_t> get_challenged_indexes() const { return {challenged_indexes_.data(), challenged_count_}; }

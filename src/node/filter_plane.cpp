@@ -6,6 +6,7 @@
 #include "node/attacks/attack_endpoints.h"
 #include "node/soft_state/challenge_answer_file.h"
 #include "node/traffic/traffic_collector.h"
+#include "node/upstream/fragment_senders.h"
 #include "node/workers/filter_worker.h"
 #include "node/workers/packet_plane.h"
 #include "node/workers/packet_ports.h"
@@ -35,6 +36,7 @@ class FilterPlane : public PacketPlane {
     traffic_thread_.request_stop();
     store_challenge_answers(context_, soft_state_.collect_challenge_answers());
     traffic_thread_ = {};
+    fragment_thread_ = {};
   }
 
   SoftStateHandler& get_soft_state_handler() override { return soft_state_; }
@@ -49,6 +51,9 @@ class FilterPlane : public PacketPlane {
                            [](auto& worker) { return &worker->get_traffic_sampler(); });
     traffic_thread_ = traffic::start_traffic_recorder(api, traffic_samplers);
     add_traffic_endpoint(api, std::move(traffic_samplers));
+    std::vector<const attacks::JoinCounter*> rings(workers_.size());
+    std::ranges::transform(workers_, rings.begin(), [](auto& worker) { return &worker->get_fragment_senders(); });
+    fragment_thread_ = upstream::start_fragment_sender_recorder(api, std::move(rings));
   }
 
   uint64_t count_session_packets() const override {
@@ -169,6 +174,7 @@ class FilterPlane : public PacketPlane {
   filter::SamplerRegistry samplers_;
   std::vector<std::unique_ptr<FilterWorker>> workers_;
   std::jthread traffic_thread_;  ///< Reads the samplers of workers_.
+  std::jthread fragment_thread_;
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 """Announcements beside crashes, partitions and the router's own routes. routed_site.py draws the network."""
 
+import contextlib
 import json
 import os
 import re
@@ -10,7 +11,7 @@ import pytest
 import routed_site
 from local_cluster import pause_process, wait_until
 from routed_site import CLIENT_ADDRESSES, IPV6_SERVER, TCP_SERVER, UDP_SERVER, RoutedSite
-from router_setup import find_route
+from router_setup import bind_socket, find_route
 from routing_daemons import run_vtysh, start_bird
 from test_upstream import CAPACITY, ECHO_PORT, Players, list_active, run_json
 from upstream_provider import ROUTER_SETTINGS, Provider
@@ -54,6 +55,30 @@ def check_durability(site: RoutedSite) -> None:
         assert read_end_reasons(address) == ["it was withdrawn by command"] * 3
 
 
+def check_fragment_rule(site: RoutedSite, provider: Provider) -> None:
+    """The rule drops the later fragments, so the filter holds the first, and the mirror sees none."""
+    address = "203.0.113.9"  # The provider's rules see only forwarded packets as fragments.
+    client = bind_socket(site.add_client_host(address), address)
+    server = bind_socket(site.servers, UDP_SERVER, ECHO_PORT)
+    server.settimeout(0.1)
+
+    def exchange_datagram(size: int) -> bool:
+        client.sendto(bytes(size), server.getsockname())
+        with contextlib.suppress(TimeoutError):
+            data, source = server.recvfrom(size)
+            server.sendto(data[:64], source)
+            return len(data) == size
+        return False
+
+    site.run_seawall("rules", "add-server", UDP_SERVER, f"udp/{ECHO_PORT}")
+    wait_until(lambda: exchange_datagram(64) and site.get_proofs([address]))
+    site.run_seawall("upstream", "announce", "flowspec", UDP_SERVER, "--protocol=udp", "--fragment", "--rate=0")
+    wait_until(lambda: any("fragment" in text for text in provider.get_announcements()))
+    wait_until(lambda: exchange_datagram(2000))
+    wait_until(lambda: any("src 0.0.0.0/1;" in text for text in provider.get_announcements()))
+    site.run_seawall("upstream", "withdraw", *(rule["id"] for rule in list_active(site, "flowspec")))
+
+
 def check_cut_tracker(site: RoutedSite, provider: Provider) -> None:
     site.run_seawall("upstream", "announce", "flowspec", TCP_SERVER, "--protocol=udp", "--port=9001", "--rate=0")
     rules = wait_until(lambda: {text for text in provider.get_announcements() if "dport 9001" in text})
@@ -82,6 +107,7 @@ def test_commands_are_durable_and_a_cut_tracker_keeps_no_rule(site: RoutedSite) 
     site.run_seawall("divert", PREFIX)
     wait_until(lambda: all(is_diverted(site, f"198.51.100.{index}") for index in (10, 130, 200, 230, 250)))
     check_durability(site)
+    check_fragment_rule(site, provider)
     check_cut_tracker(site, provider)
     check_lost_quorum(site, provider)
 
@@ -161,7 +187,6 @@ def test_frr_ends_the_diversion_of_an_address_that_it_learns_by_bgp(site: Routed
     wait_until(lambda: not is_diverted(site, address), timeout_seconds=3)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a routed filter loses packets until ARP has resolved")
 @pytest.mark.parametrize("site", ["frr"], indirect=True)
 def test_an_arp_flush_at_a_routed_filter_loses_no_packet(site: RoutedSite) -> None:
     site.bfd_interval = "300ms"

@@ -13,6 +13,8 @@ namespace {
 constexpr std::chrono::milliseconds kPollInterval{50};
 /// The kernel verifies only the neighbour entries that it uses, and it does not see the workers' packets.
 constexpr std::chrono::seconds kProbeInterval{1};
+/// A flush or the garbage collector removes an entry although its router is there, so ARP gets this long to answer.
+constexpr std::chrono::milliseconds kResolutionTimeout{200};
 constexpr uint16_t kDiscardPort = 9;
 constexpr unsigned kLocalAddressCountMax = 4096;
 
@@ -84,14 +86,23 @@ void RoutedLink::update_local_addresses() {
 }
 
 std::optional<MacAddress> RoutedLink::resolve_neighbour(const std::string& interface_name, const Address& address,
-                                                        bool needs_probe) const {
+                                                        bool needs_probe) {
   const std::optional<MacAddress> mac_address = find_neighbour(interface_name, address);
   if ((needs_probe || !mac_address) &&
       setsockopt(probe_socket_.get(), SOL_SOCKET, SO_BINDTODEVICE, interface_name.data(), interface_name.size()) == 0) {
     const auto destination = SocketAddress::from_endpoint({address, kDiscardPort});
     sendto(probe_socket_.get(), nullptr, 0, MSG_DONTROUTE, &destination.generic, destination.get_size());
   }
-  return mac_address;
+  Resolution& latest = resolutions_[{interface_name, address}];
+  const Instant now = read_clock();
+  if (mac_address) {
+    latest = {mac_address};
+  } else if (!latest.missing_since) {
+    latest.missing_since = now;
+  } else if (now - *latest.missing_since >= kResolutionTimeout) {
+    latest.mac_address.reset();
+  }
+  return latest.mac_address;
 }
 
 bool RoutedLink::update_neighbours() {

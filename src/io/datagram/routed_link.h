@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <set>
@@ -53,12 +54,17 @@ class RoutedLink {
   std::shared_ptr<const RoutedNeighbours> get_neighbours() const;
 
  private:
+  struct Resolution {
+    std::optional<MacAddress> mac_address;
+    std::optional<Instant> missing_since;  ///< Since when the kernel has had no entry.
+  };
+
   void update_local_addresses();
   /// Returns whether no gateway has a failure.
   bool update_neighbours();
   /// Also makes the kernel resolve or verify the entry, if it has none or `needs_probe` is set.
   std::optional<MacAddress> resolve_neighbour(const std::string& interface_name, const Address& address,
-                                              bool needs_probe) const;
+                                              bool needs_probe);
 
   RoutedLinkOptions options_;
   std::atomic<uint64_t>& generation_;
@@ -68,6 +74,7 @@ class RoutedLink {
   Instant next_probe_time_;
   mutable std::mutex mutex_;  ///< Guards neighbours_.
   std::shared_ptr<const RoutedNeighbours> neighbours_ = std::make_shared<RoutedNeighbours>();
+  std::map<std::pair<std::string, Address>, Resolution> resolutions_;  ///< By interface and neighbour.
   std::jthread thread_;
 };
 

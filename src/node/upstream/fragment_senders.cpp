@@ -70,20 +70,20 @@ std::jthread start_fragment_sender_recorder(AdminApi& api, std::vector<const att
 }
 
 std::vector<SessionKey> fetch_fragment_senders(AdminApi& api, std::span<const FlowMatch> matches) {
-  std::vector<NodeConfig> trackers = get_current_cluster(api).nodes;
-  std::erase_if(trackers, [](const NodeConfig& node) { return node.role != Role::kTracker; });
   const json body = std::vector(matches.begin(), matches.end());
   std::vector<SessionKey> keys;
   std::mutex mutex;
-  const size_t reply_count = call_nodes(trackers, [&](const NodeConfig& tracker) {
-    const json rows = AdminClient(tracker, api.get_context().get_secrets()).post_json(kPath, body, kRequestTimeout);
+  bool has_tracker_reply = false;
+  call_nodes(get_current_cluster(api).nodes, [&](const NodeConfig& node) {
+    const json rows = AdminClient(node, api.get_context().get_secrets()).post_json(kPath, body, kRequestTimeout);
     const std::scoped_lock lock(mutex);
+    has_tracker_reply |= node.role == Role::kTracker;
     for (const json& row : rows) {
       keys.push_back({parse_address(row.at(0).get<std::string>()), parse_address(row.at(1).get<std::string>()),
                       row.at(2), row.at(3), row.at(4)});
     }
   });
-  if (reply_count == 0) throw Error("no tracker has reported which sessions send fragments");
+  if (!has_tracker_reply) throw Error("no tracker has reported which sessions send fragments");
   rules::sort_unique(keys);
   return keys;
 }

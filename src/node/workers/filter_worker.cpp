@@ -4,6 +4,7 @@
 
 #include "io/clock.h"
 #include "packet/builder.h"
+#include "packet/parser.h"
 
 namespace seawall {
 namespace {
@@ -132,11 +133,24 @@ void FilterWorker::process_run(std::span<const Datagram> datagrams, const BatchV
     for (; index < end_index && datagrams[index].source == accepted_source; ++index) {
       batch[batch_size++] = datagrams[index].payload;
     }
-    if (batch_size == batch.size())
-      process_verdicts(filter_.classify_batch({batch.data(), std::exchange(batch_size, 0)}, context_), view);
+    if (batch_size == batch.size()) process_batch({batch.data(), std::exchange(batch_size, 0)}, view);
   }
-  if (batch_size != 0) process_verdicts(filter_.classify_batch({batch.data(), batch_size}, context_), view);
+  if (batch_size != 0) process_batch({batch.data(), batch_size}, view);
   send_output(*view.cluster);
+}
+
+void FilterWorker::process_batch(std::span<const ByteView> batch, const BatchView& view) {
+  const std::span<const filter::Verdict> verdicts = filter_.classify_batch(batch, context_);
+  if (filter_.has_fragments()) record_fragment_senders();
+  process_verdicts(verdicts, view);
+}
+
+[[gnu::noinline]] void FilterWorker::record_fragment_senders() {
+  filter_.visit_session_fragments([this](ByteView datagram) {
+    Packet packet{};
+    parse_datagram(datagram, packet);
+    fragment_senders_.record_session(filter::make_inbound_key(packet));
+  });
 }
 
 void FilterWorker::process_verdicts(std::span<const filter::Verdict> verdicts, const BatchView& view) {

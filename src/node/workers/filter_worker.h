@@ -5,6 +5,7 @@
 #include <random>
 #include <vector>
 
+#include "attacks/join_counter.h"
 #include "attacks/traffic_sampler.h"
 #include "filter/admission/budget_divisor.h"
 #include "filter/filter.h"
@@ -43,6 +44,8 @@ class FilterWorker {
   const attacks::TrafficSampler& get_traffic_sampler() const { return traffic_sampler_; }
   const AddressSampler& get_input_sampler() const { return input_sampler_; }
   const AddressSampler& get_output_sampler() const { return output_sampler_; }
+  /// Has the session of every first fragment.
+  const attacks::JoinCounter& get_fragment_senders() const { return fragment_senders_; }
   uint64_t get_send_failure_count() const { return send_failure_count_.get(); }
   /// Returns whether the worker has shed a packet within kPressureDuration before `now`.
   bool is_under_pressure(Instant now) const { return now < pressure_end_.load(std::memory_order_relaxed); }
@@ -55,6 +58,8 @@ class FilterWorker {
   /// Processes and sends those of `datagrams` that have the next hop of the first, and puts the others in
   /// deferred_datagrams_. `context_.observer_mode` applies to all of them.
   void process_run(std::span<const Datagram> datagrams, const BatchView& view);
+  void process_batch(std::span<const ByteView> batch, const BatchView& view);
+  void record_fragment_senders();
   /// Samples the filter's last batch, and appends what must be sent to the output.
   void process_verdicts(std::span<const filter::Verdict> verdicts, const BatchView& view);
   void append_output(const ClusterConfig& cluster);
@@ -89,6 +94,7 @@ class FilterWorker {
   std::vector<ByteView> output_;
   std::vector<uint32_t> output_flow_hashes_;
   size_t output_count_ = 0;
+  attacks::JoinCounter fragment_senders_;
 };
 
 }  // namespace seawall
