@@ -238,7 +238,11 @@ RouterSet TickClock::find_routers_with_ready_member(const NodeSet& nodes) const 
 bool TickClock::have_packets_moved(const NodeSet& missing_nodes, const NodeSet& role_nodes,
                                    RouterSet ready_routers) const {
   if ((missing_nodes & find_fixed_mirror_trackers(peers_, local_.routing)).any()) return false;
-  const RouterSet listed_routers = find_listed_routers(role_nodes);
+  RouterSet listed_routers = find_listed_routers(role_nodes);
+  // Trackers accept the mirror of every router, including one that has BFD only with their site's filters.
+  for (const NodeSet& site : peers_.get_sites().list_sites()) {
+    if (split_by_role(site & missing_nodes)[1].any()) listed_routers |= find_listed_routers(site);
+  }
   if (listed_routers != 0) return (listed_routers & ~ready_routers) == 0;
   // A location that only has a vote gets no packets: it has no filter, and all routers belong to other sites.
   const auto is_without_filters = [&](const NodeSet& site) {

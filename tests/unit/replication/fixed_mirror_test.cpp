@@ -36,6 +36,14 @@ class FixedMirrorTest : public testing::Test {
   void end_tracker_bfd() {
     for (const NodeId id : {0, 1, 2, 5}) cluster.get_node(id).routing = kUnrouted;
   }
+  /// Adds a router that has BFD only with the filters.
+  void add_filter_router() {
+    for (const NodeId id : {3, 4}) {
+      Routing& routing = cluster.get_node(id).routing;
+      routing.listed_routers = routing.ready_routers = routing.usable_routers = 0b11;
+    }
+    cluster.run_for(100ms);
+  }
   void leave_membership(NodeId id) {
     ASSERT_EQ(cluster.run_request(id, &Replica::finish_drain).outcome, RequestOutcome::kSucceeded);
   }
@@ -123,6 +131,20 @@ TEST_F(FixedMirrorTest, RouterThatOnlyTheMissingNodeListsHoldsExpiry) {
   cluster.run_for(100ms);
   cluster.kill_node(kFilter);
   EXPECT_FALSE(wait_for_expiry(3 * kExpiryBound));
+}
+
+TEST_F(FixedMirrorTest, RouterThatOnlyFiltersListHoldsExpiryForACutOffTracker) {
+  add_filter_router();
+  cut_off_tracker();
+  EXPECT_FALSE(wait_for_expiry(2 * kExpiryBound));
+  cluster.cut_links.clear();
+  EXPECT_TRUE(wait_for_expiry(kExpiryBound));
+}
+
+TEST_F(FixedMirrorTest, RouterThatOnlyFiltersListHoldsExpiryForAStoppedTracker) {
+  add_filter_router();
+  stop_node(kTracker);
+  EXPECT_FALSE(wait_for_expiry(2 * kExpiryBound));
 }
 
 /// Two sites have a voter, two filters and a router each. The third location has only voter 2.
