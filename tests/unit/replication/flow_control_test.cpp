@@ -164,7 +164,7 @@ TEST_F(FlowControlTest, StandingBacklogUsesTheLinkAndWithdrawsNoFilter) {
   start_cluster(1'000'000);
   limit_filter_rate(50'000);
   const Measurement backlog = run_load(60'000, 12s);
-  EXPECT_GT(backlog.sessions_per_second, 35'000);  // Headers and replies take an eighth of the link.
+  EXPECT_GT(backlog.sessions_per_second, 40'000);  // Headers and replies take an eighth of the link.
   EXPECT_TRUE(backlog.were_filters_ready);
 }
 
