@@ -11,4 +11,4 @@ forms. For a name that the restored version shares, the form without an address 
 
 **Test:** `SharedNameRollbackTest` in `tests/unit/rules/rollback_test.cpp`.
 
-**Cost:** Computing a key needs the number of servers with the name.
+**Cost:** An edit of an override of a named server makes up to three more passes over the servers. Larger changes build an index of the names.

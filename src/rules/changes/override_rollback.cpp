@@ -52,39 +52,6 @@ uint64_t hash_unowned_key(const Rule& rule) {
 
 uint64_t hash_unowned_key(const ServerMode& mode) { return hash_identity(mode); }
 
-/// `has_shared_name` tells whether another server of `spec` has the TransferKey of its argument.
-uint64_t hash_key(const Spec& spec, const auto& item, const auto& has_shared_name) {
-  const Server* owner = find_owner(spec, item);
-  if (owner == nullptr || owner->name.empty()) return hash_unowned_key(item);
-  const uint64_t name_hash = hash_server_name(*owner);
-  return has_shared_name(*owner) ? hash_qualified_key(name_hash, owner->address, item)
-                                 : hash_owned_key(name_hash, item);
-}
-
-/// Searches the servers, which for a few overrides is faster than a KeyIndex.
-uint64_t hash_single_key(const Spec& spec, const auto& item) {
-  return hash_key(spec, item, [&](const Server& owner) {
-    return std::ranges::count(spec.servers, get_transfer_key(owner), get_transfer_key) > 1;
-  });
-}
-
-/// Computes hash_override_key for many overrides of one set, whose servers must stay unchanged.
-class KeyIndex {
- public:
-  explicit KeyIndex(const Spec& spec) : spec_(spec) {
-    for (const Server& server : spec.servers) ++server_counts_[get_transfer_key(server)];
-  }
-
-  bool has_shared_name(const Server& server) const { return server_counts_.at(get_transfer_key(server)) > 1; }
-  uint64_t get_key(const auto& item) const {
-    return hash_key(spec_, item, [this](const Server& owner) { return has_shared_name(owner); });
-  }
-
- private:
-  const Spec& spec_;
-  absl::flat_hash_map<TransferKey, size_t> server_counts_;
-};
-
 // No edit sets or removes any other rule.
 bool is_override(const Rule& rule) { return is_timed_block(rule); }
 bool is_override(const ServerMode& /*mode*/) { return true; }
@@ -263,9 +230,9 @@ class OverrideRollback {
   const ServerEditPlan undone_plan_ = compare_servers(restored_, current_);
   const Succession to_merged_{current_, current_plan_};
   const Succession to_current_{restored_, undone_plan_};
-  const KeyIndex current_keys_{current_};
-  const KeyIndex restored_keys_{restored_};
-  const KeyIndex merged_keys_{merged_};
+  const OverrideKeys current_keys_{current_};
+  const OverrideKeys restored_keys_{restored_};
+  const OverrideKeys merged_keys_{merged_};
   HashSet restored_names_;
   absl::flat_hash_map<uint64_t, uint64_t> latest_names_;
   absl::flat_hash_map<uint64_t, std::vector<uint64_t>> former_names_;
@@ -273,9 +240,27 @@ class OverrideRollback {
 
 }  // namespace
 
-uint64_t hash_override_key(const Spec& spec, const Rule& rule) { return hash_single_key(spec, rule); }
+uint64_t OverrideKeys::hash_key(const auto& item) const {
+  const Server* owner = find_owner(spec_, item);
+  if (owner == nullptr || owner->name.empty()) return hash_unowned_key(item);
+  const uint64_t name_hash = hash_server_name(*owner);
+  return has_shared_name(*owner) ? hash_qualified_key(name_hash, owner->address, item)
+                                 : hash_owned_key(name_hash, item);
+}
 
-uint64_t hash_override_key(const Spec& spec, const ServerMode& mode) { return hash_single_key(spec, mode); }
+uint64_t OverrideKeys::get_key(const Rule& rule) const { return hash_key(rule); }
+
+uint64_t OverrideKeys::get_key(const ServerMode& mode) const { return hash_key(mode); }
+
+bool OverrideKeys::has_shared_name(const Server& server) const {
+  constexpr size_t kLinearSearchCountMax = 8;  // An edit of one override does not pay for the index.
+  if (++lookup_count_ <= kLinearSearchCountMax)
+    return std::ranges::count(spec_.servers, get_transfer_key(server), get_transfer_key) > 1;
+  if (server_counts_.empty()) {
+    for (const Server& listed : spec_.servers) ++server_counts_[get_transfer_key(listed)];
+  }
+  return server_counts_.at(get_transfer_key(server)) > 1;
+}
 
 void roll_back_overrides(const Spec& current, const ChangeLog& log, const Spec& restored, bool may_lack_removals,
                          Spec& merged, ChangeResult& result) {

@@ -165,15 +165,15 @@ void record_replaced_item(const auto& item, bool is_removed, uint64_t version, C
   if (is_removed || !item.origin.is_edit) log.add_replaced_item(hash_identity(item), item.origin, version);
 }
 
-/// Records that the edit `version` was the last to decide on an override of `spec`, even once that no longer exists.
-void record_override_key(const Spec& spec, const auto& item, uint64_t version, ChangeLog& log) {
-  log.add_replaced_item(hash_override_key(spec, item), item.origin, version);
+/// Records that the edit `version` was the last to decide on an override, even once that no longer exists.
+void record_override_key(const OverrideKeys& keys, const auto& item, uint64_t version, ChangeLog& log) {
+  log.add_replaced_item(keys.get_key(item), item.origin, version);
 }
 
-/// Records that the edit `version` removed an override of `spec`.
-void record_removed_override(const Spec& spec, const auto& item, uint64_t version, ChangeLog& log) {
+/// Records that the edit `version` removed an override.
+void record_removed_override(const OverrideKeys& keys, const auto& item, uint64_t version, ChangeLog& log) {
   record_replaced_item(item, /*is_removed=*/true, version, log);
-  if (hash_override_key(spec, item) != hash_identity(item)) record_override_key(spec, item, version, log);
+  if (keys.get_key(item) != hash_identity(item)) record_override_key(keys, item, version, log);
 }
 
 /// Records what the edit `version` did to the servers of `spec`.
@@ -227,9 +227,10 @@ void record_item_moves(const ItemMoves<Item>& moves, uint64_t version, ChangeLog
 template <typename Item>
 void record_edited_moves(const Spec& spec, ItemMoves<Item>& moves, uint64_t version, ChangeLog& log) {
   record_item_moves(moves, version, log);
+  const OverrideKeys keys(spec);
   for (const std::vector<Item>* items : {&moves.ended, &moves.outdated}) {
     for (const Item& item : *items) {
-      if (hash_override_key(spec, item) != hash_identity(item)) record_override_key(spec, item, version, log);
+      if (keys.get_key(item) != hash_identity(item)) record_override_key(keys, item, version, log);
     }
   }
   for (Item& item : moves.added) item.origin.restored_version = version;
@@ -253,11 +254,12 @@ void append_texts(const std::vector<std::string>& texts, std::vector<std::string
 std::vector<uint64_t> hash_displaced_items(const Spec& current, const Spec& merged) {
   std::vector<uint64_t> hashes;
   const auto add_item = [&](const auto& item) { hashes.insert(hashes.end(), {hash_item(item), hash_identity(item)}); };
+  const OverrideKeys keys(current);
   const auto add_missing_items = [&](const auto& items, const auto& candidates) {
     for (const auto& item : items) {
       if (std::ranges::find(candidates, item) != candidates.end()) continue;
       add_item(item);
-      hashes.push_back(hash_override_key(current, item));
+      hashes.push_back(keys.get_key(item));
     }
   };
   for (const Server& server : list_missing_servers(current.servers, merged)) {
@@ -561,7 +563,7 @@ void RuleEditor::apply_operation(const Block& block, Attempt& attempt, uint16_t 
   attempt.require_confirmation();
   require_current_check(attempt, target ? hash_servers(find_servers(spec_, target->address)) : 0);
   put_timed_blocks(rules);
-  record_override_key(spec_, rules[0], attempt.record.version, log_);
+  record_override_key(OverrideKeys(spec_), rules[0], attempt.record.version, log_);
   // The name and the address of an unshared server give the same block under two rule names.
   remove_rules(attempt, [&](const Rule& rule) {
     return is_timed_block(rule) && rule.origin.is_edit && rule.name != rules[0].name && rule.match == rules[0].match;
@@ -643,7 +645,7 @@ void RuleEditor::apply_operation(const SetMode& setting, Attempt& attempt) {
   if (is_listed ? position->mode == setting.mode && is_edit_last : !setting.mode) return;
   if (is_listed) {
     setting.mode ? record_replaced_item(*position, /*is_removed=*/false, attempt.record.version, log_)
-                 : record_removed_override(spec_, *position, attempt.record.version, log_);
+                 : record_removed_override(OverrideKeys(spec_), *position, attempt.record.version, log_);
     position = spec_.modes.erase(position);
   } else if (spec_.modes.size() == kNamedItemCountMax) {
     throw Error("{} servers have a mode of their own, which is the limit; change their prefix", kNamedItemCountMax);
@@ -742,14 +744,15 @@ void RuleEditor::apply_operation(const FeedUpdate& update, Attempt& attempt) {
 std::optional<std::string> RuleEditor::remove_rules(const Attempt& attempt,
                                                     const std::function<bool(const Rule&)>& is_removed) {
   std::vector<std::string> names;
+  const OverrideKeys keys(spec_);
   for (const Rule& rule : spec_.rules) {
     if (!is_removed(rule)) continue;
     names.push_back(rule.name);
     if (!has_expired(rule, attempt.record.time)) {
-      record_removed_override(spec_, rule, attempt.record.version, log_);
+      record_removed_override(keys, rule, attempt.record.version, log_);
     } else if (rule.origin.is_edit) {  // An expiry is no edit, but completes the one that set the end.
-      record_override_key(spec_, rule, rule.origin.restored_version, log_);
-      if (hash_override_key(spec_, rule) != hash_identity(rule))
+      record_override_key(keys, rule, rule.origin.restored_version, log_);
+      if (keys.get_key(rule) != hash_identity(rule))
         log_.add_replaced_item(hash_identity(rule), rule.origin, rule.origin.restored_version);
     }
   }
