@@ -15,7 +15,20 @@ constexpr uint32_t kRunningRateDivisor = 5;
 constexpr uint32_t kQuietServiceRateMax = 128;
 constexpr BucketTime kQuietServiceDebtMax = kBucketSecond / 6;
 
+/// Attempts that answered a challenge go first in a server's total only while they need less than this part of it.
+constexpr double kAnsweredFractionMax = 0.75;
+/// A service that is held to its equal share is above this part of it, so that it does not count as within its share.
+constexpr double kShareFractionMax = 0.875;
+
 constexpr uint64_t kQuietPortKeyBit = uint64_t{1} << 63;
+constexpr uint64_t kShareMeterKeyBit = uint64_t{1} << 62;
+constexpr uint64_t kAnswerMeterKeyBit = uint64_t{1} << 61;
+
+/// Returns the key of the meter of the verified and promoted attempts at one total of a server.
+uint64_t make_answer_meter_key(const Candidate& candidate, uint8_t total_index) {
+  const uint64_t total_code = uint64_t{candidate.service->entry_index} << 8 | total_index;
+  return kAnswerMeterKeyBit | (total_code * rules::kServerIndexLimit + candidate.server.index);
+}
 
 /// Orders packets by stage and then by `flow_rank`, except that all stages of flows above their allowance go last.
 constexpr Priority make_stage_priority(FlowStage stage, Rank flow_rank) {
@@ -101,13 +114,24 @@ bool BudgetCharger::add_server_charge(const Candidate& candidate, TrafficClass t
   const bool has_low_load = !load.may_exceed(kQuietServiceRateMax, load_epoch_);
   const bool is_quiet = has_low_load && bucket.total.get_debt(limiter_.get_time()) <= kQuietServiceDebtMax;
   const bool is_verified = priority.rank == Rank::kVerified;
-  const TotalPrecedence precedence = is_verified                         ? TotalPrecedence::kVerified
-                                     : priority.is_promoted              ? TotalPrecedence::kPromoted
-                                     : has_low_load || !may_exceed_share ? TotalPrecedence::kWithinShare
-                                                                         : TotalPrecedence::kByPriority;
-  return limiter_.share_last_charge(
-      bucket, state_.budgets.find_server_totals(candidate.server.index, candidate.service->entry_index).buckets[*index],
-      may_exceed_share && !is_verified ? divisor : 1, is_quiet, precedence);
+  TokenBucket& total =
+      state_.budgets.find_server_totals(candidate.server.index, candidate.service->entry_index).buckets[*index];
+  // The three highest precedences need a demand below the total's rate, so no flood holds the total at their ceilings.
+  TotalPrecedence precedence = TotalPrecedence::kByPriority;
+  const bool is_exceeded = limiter_.is_total_exceeded(bucket, total);
+  if ((is_verified || priority.is_promoted) &&
+      (!is_exceeded || limiter_.measure_demand(find_meter(make_answer_meter_key(candidate, *index)),
+                                               kAnsweredFractionMax, is_verified))) {
+    precedence = is_verified ? TotalPrecedence::kVerified : TotalPrecedence::kPromoted;
+  } else if (has_low_load || !may_exceed_share) {
+    const bool is_within_share =
+        is_exceeded &&
+        limiter_.measure_demand(find_meter(make_budget_key(candidate, traffic_class) | kShareMeterKeyBit),
+                                kShareFractionMax / candidate.service->entry_service_count);
+    precedence = is_within_share ? TotalPrecedence::kWithinShare : TotalPrecedence::kLowLoad;
+  }
+  const uint32_t cost_factor = may_exceed_share && precedence != TotalPrecedence::kVerified ? divisor : 1;
+  return limiter_.share_last_charge(bucket, total, cost_factor, is_quiet, precedence);
 }
 
 bool BudgetCharger::add_provisional_charge(const Candidate& candidate, Priority priority) {

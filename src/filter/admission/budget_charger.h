@@ -151,12 +151,13 @@ class BudgetCharger {
   RankedBucket& find_bucket(Budget* first_slot, uint64_t key) const {
     return BudgetTable::find_or_insert(first_slot, key, limiter_.get_time(), load_epoch_).bucket;
   }
+  TokenBucket& find_meter(uint64_t key) const { return find_bucket(state_.budgets.locate_budget(key), key).total; }
   RankedBucket& find_bucket(const Candidate& candidate, TrafficClass traffic_class) const {
     return find_bucket(locate_budget(candidate, traffic_class), make_budget_key(candidate, traffic_class));
   }
   /// Extends the last pending charge, which is for the service's `bucket` of `traffic_class`, to its server's total.
   /// `priority` is that of an attempt. A verified one is not held to its service's share, so that it goes before the
-  /// floods at other services too.
+  /// floods at other services too, unless the server has a flood of verified attempts.
   bool add_server_charge(const Candidate& candidate, TrafficClass traffic_class, RankedBucket& bucket,
                          Priority priority = {});
   /// Adds a token of packets_per_second for a packet whose selected budget is another one.

@@ -15,7 +15,8 @@ namespace seawall::filter {
 /// How far a charge may raise the debt of a total of several buckets.
 enum class TotalPrecedence : uint8_t {
   kByPriority,   ///< As far as its priority permits.
-  kWithinShare,  ///< Beyond every priority, so that floods at other buckets cannot refuse it.
+  kLowLoad,      ///< Beyond every priority, so that heavy floods at other buckets cannot refuse it.
+  kWithinShare,  ///< Beyond the light floods too.
   kPromoted,
   kVerified,
 };
@@ -90,6 +91,23 @@ class Limiter {
     return true;
   }
 
+  /// Returns whether other buckets exceed `total` together with `bucket`, which has the last pending charge.
+  bool is_total_exceeded(const RankedBucket& bucket, const TokenBucket& total) const {
+    return total.get_debt(now_) > compute_total_tolerance(charges_[charge_count_ - 1], bucket.get_debt(now_));
+  }
+
+  /// Records the last pending charge in `meter`, even if it is discarded later. Returns whether such charges come at
+  /// under `fraction` of their rate. A flood above that gets false for all of its packets, not only for its excess. It
+  /// does not affect those with `has_priority`, unless it has that too.
+  bool measure_demand(TokenBucket& meter, double fraction, bool has_priority = false) const {
+    const auto cost = static_cast<BucketTime>(static_cast<double>(charges_[charge_count_ - 1].cost) / fraction);
+    const BucketTime burst = 4 * cost + kBucketSecond / 10;
+    const BucketTime tolerance = (has_priority ? 3 : 1) * burst;
+    const BucketTime debt = read_debt(meter, cost);
+    meter.try_take(now_, cost, tolerance + burst);
+    return debt <= tolerance;
+  }
+
   /// Counts the last pending charge, which is for `bucket`, towards `shared` too, a total of several buckets. While
   /// that total is exceeded, the charge costs `bucket` `cost_factor` times as much. That lowers the bucket's rate and
   /// keeps the order of its ranks. With `is_quiet`, the total may be exceeded a little more.
@@ -110,8 +128,7 @@ class Limiter {
     }
     SEAWALL_ASSERT(charge_count_ < charges_.size());
     charges_[charge_count_++] = {&shared, nullptr, last.cost};
-    // Above the debt of `bucket`, so that a bucket without competitors keeps its rate.
-    const BucketTime tolerance = std::max(kBaseTolerance, bucket_debt) + last.cost;
+    const BucketTime tolerance = compute_total_tolerance(last, bucket_debt);
     if (debt <= tolerance + (is_quiet ? kQuietTokenCount * last.cost : 0) || cost_factor == 1) return true;
     last.cost_factor = cost_factor;
     // In full the token uses up the burst sooner, but beyond its own tolerance it would block better ranks.
@@ -204,6 +221,11 @@ class Limiter {
     return std::max<BucketTime>(kBaseTolerance + level * step, 0);
   }
 
+  /// It is above `bucket_debt`, so that a bucket without competitors keeps its rate.
+  static BucketTime compute_total_tolerance(const Charge& charge, BucketTime bucket_debt) {
+    return std::max(kBaseTolerance, bucket_debt) + charge.cost;
+  }
+
   /// Returns the debt of a total above which it refuses `charge`, whose own bucket has `bucket_debt`.
   BucketTime compute_total_ceiling(const Charge& charge, BucketTime bucket_debt, TotalPrecedence precedence) const {
     const BucketTime tolerance_max = compute_tolerance(charge.cost, kReserveLevel);
@@ -212,7 +234,9 @@ class Limiter {
     const BucketTime ceiling = std::max(burst + 2 * charge.cost, tolerance_max);
     if (precedence == TotalPrecedence::kVerified) return ceiling_max;
     if (precedence == TotalPrecedence::kPromoted) return std::max(ceiling_max - charge.cost, ceiling);
-    if (precedence == TotalPrecedence::kWithinShare) return std::min(ceiling + charge.cost, ceiling_max);
+    const BucketTime low_load_ceiling = std::min(ceiling + charge.cost, ceiling_max);
+    if (precedence == TotalPrecedence::kWithinShare) return std::max(ceiling_max - 2 * charge.cost, low_load_ceiling);
+    if (precedence == TotalPrecedence::kLowLoad) return low_load_ceiling;
     // A token of a reserve goes before the retries, but leaves three for the services within their share.
     const BucketTime reserve_distance = 3 * charge.cost;
     if (charge.headroom < 0) return ceiling - reserve_distance;

@@ -178,6 +178,55 @@ TEST(BudgetBursts, FloodOfRetriesLeavesAnotherServiceItsShareOfTheTotal) {
   }
 }
 
+struct NeighborFlood {
+  uint32_t service_count;
+  int flow_rate;
+  uint32_t filter_count;
+  int packet_rate;  ///< At one filter, as is `join_rate`.
+  bool is_verified;
+  double join_rate;
+};
+
+/// Floods all services of a server but one, at which players join at random. Returns the fraction of them that pass.
+double measure_admitted_fraction(const NeighborFlood& flood) {
+  std::string services = "'udp/2000'";
+  for (uint32_t index = 0; index < flood.service_count; ++index) services += fmt::format(",'tcp/{}'", 2001 + index);
+  TestFilter test(
+      fmt::format("[[server]]\naddress = '203.0.113.10'\nservices = [{}]\n[limits.default]\nflows_per_second = {}",
+                  services, flood.flow_rate));
+  test.context.filters_in_use = flood.filter_count;
+  std::mt19937 random(1);
+  int join_count = 0;
+  int admitted_count = 0;
+  const Instant start_time = test.context.now;
+  for (uint32_t number = 0; join_count < 200; ++number) {
+    test.context.now += Duration(1s) / flood.packet_rate;
+    const PacketSpec syn =
+        make_tcp(make_spoofed_address(number), 1024, kTcpSyn, kServer, 2001 + random() % flood.service_count);
+    if (flood.is_verified)
+      test.state.record_challenge_answer(TestFilter::make_key(syn), FlowCache::to_time(test.context.now));
+    test.classify_packet(syn);
+    if (test.context.now < start_time + 3s) continue;
+    if (!std::bernoulli_distribution(flood.join_rate / flood.packet_rate)(random)) continue;
+    admitted_count += test.is_forwarded(make_udp(Address::from_ipv4(0x0b00'0000 + ++join_count), 1024, kServer, 2000));
+  }
+  return 1.0 * admitted_count / join_count;
+}
+
+TEST(BudgetBursts, FloodsOfAnyRankLeaveAQuietServiceItsJoins) {
+  for (const NeighborFlood& flood : {NeighborFlood{20, 1000, 2, 1500, true, 5},
+                                     {1, 200, 2, 500, true, 5},
+                                     {7, 40, 2, 200, false, 1},
+                                     {12, 200, 10, 70, false, 0.5},
+                                     {60, 1000, 2, 1650, false, 2.5}}) {
+    EXPECT_GE(measure_admitted_fraction(flood), 0.97) << "service_count " << flood.service_count;
+  }
+}
+
+TEST(BudgetBursts, VerifiedFloodLeavesAnOverloadedServiceItsShare) {
+  EXPECT_GE(measure_admitted_fraction({3, 200, 1, 1000, true, 100}), 0.9 * 50 / 100);
+}
+
 TEST(BudgetBursts, AnsweredSynsPassRightAfterFiltersHaveLeft) {
   constexpr int kPacketRate = 2000;
   const auto make_retrying_syn = [](uint32_t number) {
