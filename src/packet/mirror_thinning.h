@@ -11,7 +11,8 @@ inline constexpr uint8_t kHeadPacketCount = 15;
 /// A packet is omitted only if its flow and its direction had a copy less than these intervals ago.
 inline constexpr uint32_t kFlowIntervalMs = 500;
 inline constexpr uint32_t kDirectionIntervalMs = 1000;
-/// A flow starts again after this long without a copy.
+/// A flow starts again with a packet whose direction has had no copy for this long, such as a server's first answer to
+/// a client that has been retrying.
 inline constexpr uint32_t kRestartIntervalMs = 2000;
 /// After a segment and its exact acknowledgement have been copied, no such pair is sought for this long.
 inline constexpr uint16_t kTcpPairIntervalMs = 3000;
@@ -81,7 +82,7 @@ inline Marker select_copy(FlowState& flow, const PacketFacts& packet) {
   DirectionState& own = flow.directions[packet.direction & 1U];
   DirectionState& peer = flow.directions[~packet.direction & 1U];
   const uint32_t time_since_copy = get_time_since_copy(flow, packet.time_ms);
-  if (packet.is_syn || time_since_copy >= kRestartIntervalMs) own.head_count = peer.head_count = 0;
+  if (packet.is_syn || packet.time_ms - own.copy_time_ms >= kRestartIntervalMs) own.head_count = peer.head_count = 0;
 
   const bool is_required = complete_tcp_pair(peer, packet) || packet.is_fin_or_reset ||
                            own.head_count < kHeadPacketCount || time_since_copy >= kFlowIntervalMs ||

@@ -79,6 +79,21 @@ TEST(MirrorThinning, CopiesUnderATenthOfAPlayerWithTwentyPacketsPerSecond) {
   EXPECT_EQ(flow.tracker.get_level(kUdpKey), ProofLevel::kWeak);
 }
 
+TEST(MirrorThinning, CopiesTheHandshakeOfAClientThatHasBeenRetrying) {
+  ThinnedFlow flow(1);
+  for (int outage = 0; outage < 2; ++outage) {
+    for (int retry = 0; retry < 20; ++retry) {
+      flow.tracker.now += 500ms;
+      flow.send_udp(false);
+    }
+    for (int index = 0; index < 100; ++index) {
+      flow.tracker.now += 10ms;
+      const Marker marker = flow.send_udp(index % 2 == 0);
+      ASSERT_TRUE(index >= 2 * thinning::kHeadPacketCount || marker.weight == 1) << outage << " " << index;
+    }
+  }
+}
+
 TEST(MirrorThinning, PlayerWithoutASessionStaysAFastActiveFlowAndMatures) {
   ThinnedFlow flow(1);
   flow.tracker.establishes = false;
