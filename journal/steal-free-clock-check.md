@@ -72,3 +72,32 @@ and failed only `p1-stops-keep-service`. The user-space mutant also failed `prim
 | 88ac19cc: total loss time for no drops after recovery | No: a short loss long after a pause passes. The old assertion was wrong. Change 2. |
 | ba3ddb77 | Yes, and the negotiation has one more case. Only the refusal of customers for format 2 lost its test. Change 3. |
 | 9c778e3b | Yes: additions, and one format number that follows the product. The new hash was not recomputed with f719d86. |
+
+## Second check
+
+Commits 5e9691a6, 8b2333b4, 55198a77 and d6add639, checked by a second model tester who did not write them.
+
+**Verdict: reject the proof by absent busy ticks; accept the rest with a documented limit.** The product can again hide stalls, in two ways.
+
+1. **A softirq on an idle core is excluded whole.** An idle core's tick is stopped, so `/proc/stat` shows no busy time for a softirq that an interrupt
+   starts there. A probe let an `htb` timer release a broadcast to BPF filters that ran for about 180 ms, during 45 ms of sleep.
+   In the samples with at most 10 ms of busy time, this clock showed 45 to 67 ms (14 samples, two without steal time), and the clock of the first check
+   181 to 195 ms (13 samples). Require steal time for every exclusion, and add the case to `check_clock.py`.
+2. **A hold also shortens the product's stalls on the other cores.** The user-space mutant passed under heavy steal time. docs/testing.md names only
+   CPU capacity; it must also name stalls and latencies. A pass with a large excluded share is weaker evidence than one without.
+
+| Block in `test_promises_hold_under_faults` | Seen as | Steal | Excluded | Result |
+|---|---|---|---|---|
+| None, BPF programs loaded | | 43% | 24 of 66 s | Passed |
+| BPF softirq in the worker's own `sendto`, 170 to 403 ms | 140 to 372 ms | 39%, 41% | 25 of 73 s, 24 of 67 s | 2 of 2 failed; 7 and 6 violations of `p1-stays-ready` |
+| User space, 150 ms | 75 to 113 ms | 36%, 41% | 19 of 62 s, 21 of 64 s | **2 of 2 passed** |
+
+No mutant ran on a quiet host. The control is the first evidence in these checks that the clock prevents false failures under real steal time.
+The clock's 7 tests pass.
+
+**The four named changes were made** (by reading; their tests were not run). Change 1 also excuses 5% steal time for 5 s. Since 8b2333b4 both tests of
+the slow filter accept any failed assertion, so no overload test on the kernel's clock can fail, and condition 5 is met only for latency.
+
+**No hang and no new false failure was seen** in five cluster runs. By reading, the wait for a quiet host ends, and happens only while the clock is
+suspended and no module's fixture runs. Its lock has no timeout, so a worker can wait longer than the documented 15 minutes. One worker does not
+use that wait, so it was not run.
