@@ -3,6 +3,7 @@
 seawall cluster --> seawall up --> trackers and filters <-- Network (probe_network.py)
 """
 
+import contextlib
 import os
 import shutil
 import signal
@@ -179,3 +180,27 @@ def test_the_last_bypassed_filter_without_a_table_refuses_a_drain(create_cluster
     cluster.run("bypass", "on", "--name", "filter-1")
     cluster.run("drain", "filter-1", expected_exit_code=1)
     assert cluster.get_nodes()["filter-1"]["state"] == "degraded"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a forced drain forces every later stop")
+def test_a_stop_after_a_forced_drain_keeps_the_quorum(create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster()
+    cluster.start_nodes(*cluster.get_nodes())
+    cluster.wait_until_ready()
+    cluster.run("drain", "tracker-2", "--force")
+    cluster.stop_nodes("tracker-3")
+    wait_until(lambda: cluster.get_nodes()["tracker-1"]["state"] == "ready")
+    cluster.processes["tracker-2"].send_signal(signal.SIGTERM)
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        cluster.processes["tracker-2"].wait(5)
+    assert cluster.processes["tracker-2"].poll() is None
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="an addition does not check the larger roster's quorum")
+def test_a_filter_is_not_added_if_that_ends_rule_changes(create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster("--filters", 3)
+    cluster.start_nodes(*cluster.get_nodes())
+    cluster.wait_until_ready()
+    cluster.stop_nodes("tracker-3", "filter-3")
+    wait_until(lambda: [node["state"] for node in cluster.get_nodes().values()].count("ready") == 4)
+    assert cluster.run("cluster", "add", "filter-4", "--role", "filter", expected_exit_code=None).returncode == 1

@@ -14,9 +14,21 @@ bool may_replace(const PeerTable& peers, NodeId other, NodeId node, const NodeSe
 
 Routing get_routing(const Peer& peer) { return peer.summary.routing.value_or(Routing{}); }
 
+/// Peers refuse a process that the roster does not list at its address, so such a change is that process's stop.
+std::optional<std::string> check_retirement(const PeerTable& peers, NodeId node, DrainPurpose purpose,
+                                            const NodeSet& stopping_nodes) {
+  const Summary& summary = peers.get_peer(node).summary;
+  if (!peers.is_reachable(node) || summary.stop_kind || (!summary.is_current && summary.health == Health::kDown)) {
+    return std::nullopt;
+  }
+  const auto refusal = check_drain(peers, node, purpose, stopping_nodes);
+  return refusal ? std::optional(refusal->message) : std::nullopt;
+}
+
 }  // namespace
 
-std::optional<std::string> put_in_roster(const RosterEntry& node, Roster& roster) {
+std::optional<std::string> put_in_roster(const PeerTable& peers, const RosterEntry& node, const NodeSet& stopping_nodes,
+                                         Roster& roster) {
   if (node.id >= kNodeCountMax) return fmt::format("node id {} is above the limit of {}", node.id, kNodeCountMax - 1);
   for (RosterEntry& listed : roster.nodes) {
     if (listed.id != node.id && listed.name != node.name) continue;
@@ -24,6 +36,8 @@ std::optional<std::string> put_in_roster(const RosterEntry& node, Roster& roster
       return fmt::format("{} (id {}) is already in the cluster with another id, name or role; remove it first",
                          listed.name, listed.id);
     }
+    if (listed == node) return std::nullopt;
+    if (auto refusal = check_retirement(peers, node.id, DrainPurpose::kStop, stopping_nodes)) return refusal;
     listed = node;
     return std::nullopt;
   }
@@ -53,10 +67,7 @@ std::optional<std::string> remove_from_roster(const PeerTable& peers, NodeId nod
   if (std::ranges::count_if(peers.get_voters(), is_other_intact_voter) < 2) {
     return fmt::format("removing {} would leave fewer than two intact voters; add or restart another first", name);
   }
-  // Peers refuse a removed process, so the removal of a drained node is its stop.
-  if (peers.is_reachable(node) && summary.is_current && !summary.stop_kind) {
-    if (const auto refusal = check_drain(peers, node, DrainPurpose::kRemoval, stopping_nodes)) return refusal->message;
-  }
+  if (auto refusal = check_retirement(peers, node, DrainPurpose::kRemoval, stopping_nodes)) return refusal;
   std::erase_if(roster.nodes, [node](const RosterEntry& listed) { return listed.id == node; });
   return std::nullopt;
 }

@@ -12,7 +12,8 @@ namespace seawall::replication {
 // With at most three voters and one change at a time, the quorums of successive rosters overlap.
 
 /// Adds or updates `node` in `roster`.
-std::optional<std::string> put_in_roster(const RosterEntry& node, Roster& roster);
+std::optional<std::string> put_in_roster(const PeerTable& peers, const RosterEntry& node, const NodeSet& stopping_nodes,
+                                         Roster& roster);
 std::optional<std::string> remove_from_roster(const PeerTable& peers, NodeId node, const NodeSet& stopping_nodes,
                                               Roster& roster);
 /// A drain waits this long for enough other nodes to be ready and routed. A router whose BFD session is down may take a

@@ -55,5 +55,14 @@ TEST_F(RemovalTest, VoterThatStartsAsANonVotingTrackerStaysDown) {
   expect_removed(2);
 }
 
+TEST_F(RemovalTest, VoterThatTheQuorumNeedsKeepsItsAddress) {
+  cluster.nodes.erase(2);
+  cluster.run_for(1s);
+  RosterEntry voter = cluster.options.roster.nodes[1];
+  voter.descriptor = R"({"peer_address": "192.0.2.9:1"})";
+  const auto put = [&](Replica& replica, RequestId request, Instant now) { replica.put_node(request, voter, now); };
+  EXPECT_EQ(cluster.run_request(0, put).outcome, RequestOutcome::kRefused);
+}
+
 }  // namespace
 }  // namespace seawall::replication
