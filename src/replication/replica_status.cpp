@@ -63,7 +63,11 @@ Status Replica::get_status(Instant now) const {
       .is_mirror_silent = parts_->health.get_lease().is_mirror_silent,
       .counters = core.counters,
   };
-  if (status.primary) status.is_under_pressure |= core.peers.get_peer(*status.primary).summary.is_under_pressure;
+  if (status.primary) {
+    const Summary& primary = core.peers.get_peer(*status.primary).summary;
+    status.is_under_pressure |= primary.is_under_pressure;
+    status.primary_wire_version = primary.wire_version;
+  }
   for (const RosterEntry& node : core.peers.get_roster().nodes) {
     const Summary& summary = node.id == core.peers.get_local_id() ? self : core.peers.get_peer(node.id).summary;
     status.nodes.push_back(describe_node(core, node, summary));

@@ -87,11 +87,12 @@ std::optional<pid_t> find_node_process(const ClusterDirectory& directory, const 
 }  // namespace
 
 void NodeRestarter::restart_node(const NodeConfig& node, const NodeControl& control, const UpgradeStep& step,
-                                 DrainOverride drain_override) const {
+                                 DrainOverride drain_override, const std::function<void()>& check_restart) const {
   throw_if_interrupted();
   auto old_status = control.find_status(/*must_authenticate=*/true);
   try {
     old_status = drain_process(control, std::move(old_status), drain_override);
+    check_restart();
     throw_if_interrupted();
     print_progress(old_status ? "  drained; restarting" : "  unreachable; restarting");
     const Instant restart_instant = read_clock();

@@ -13,9 +13,9 @@ class NodeRestarter {
       : directory_(std::move(directory)), restart_command_(std::move(restart_command)), timeout_(timeout) {}
 
   /// Drains the node, and returns once a new process of the step's build answers. Otherwise it throws an Error, after
-  /// it has returned the old process to service.
+  /// it has returned the old process to service. It calls `check_restart`, which may throw, after the drain.
   void restart_node(const NodeConfig& node, const NodeControl& control, const UpgradeStep& step,
-                    DrainOverride drain_override) const;
+                    DrainOverride drain_override, const std::function<void()>& check_restart) const;
 
  private:
   void run_restart_command(const NodeConfig& node, ServiceState state) const;

@@ -363,7 +363,10 @@ void RollingUpgrade::start_step(UpgradePlan& plan, UpgradeStep& step, const Node
   save_upgrade_plan(get_plan_path(), plan);
   const NodeConfig& node = cluster_.get_node(step.name);
   NodeRestarter(directory_, plan.restart_command, policy_.ready_timeout)
-      .restart_node(node, {node, secrets_}, step, drain_override);
+      .restart_node(node, {node, secrets_}, step, drain_override, [&] {
+        // Until the drain, the primary could accept a change that needs the node's present release.
+        if (get_status(nodes, step.name).is_ready()) require_readable_rules(step, nodes);
+      });
 }
 
 void RollingUpgrade::finish_step(UpgradePlan& plan, UpgradeStep& step) const {

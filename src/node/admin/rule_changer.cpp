@@ -52,6 +52,12 @@ ChangeResult RuleChanger::submit_request(ChangeRequest request, bool may_be_repe
                                          HttpResponse* response) {
   const replication::Status status = get_status();
   if (status.running_rule_version == 0) return push_first_rules(request, status, response);
+  if (const uint32_t format = status.primary_wire_version.value_or(rules::kRuleFormatVersion);
+      format < rules::kRuleFormatVersion && !rules::is_readable_by_previous_release(request.operation)) {
+    throw HttpError(kHttpConflict,
+                    fmt::format("the primary runs {}, which cannot apply this change; finish the upgrade first",
+                                rules::get_release_name(format)));
+  }
   const Instant deadline = read_clock() + kHazardScanTimeout;
   const bool is_check_needed = needs_session_check(request.operation, api_.get_context().get_rules()->get_spec());
   // The primary's set may be newer, and need a check that this node's does not.

@@ -76,7 +76,7 @@ replication::RuleEditOutcome RuleBatchEditor::apply_batch(const RuleEditBatch& b
     editor.raise_version(batch.version_min);
     // Each release reads the rule formats up to the number of its wire version.
     static_assert(rules::kRuleFormatVersion == replication::kWireFormatVersion);
-    editor.set_format_max(batch.cluster_wire_version);
+    editor.set_format_max(batch.cluster_wire_version, batch.nodes_of_unknown_release);
     replication::RuleEditOutcome outcome{.batch_id = batch.id, .results = apply_edits(batch, now, editor)};
     if (editor.get_spec().version == base.id.version) return outcome;
     try {

@@ -21,11 +21,9 @@ constexpr int64_t kDefaultPeriodSeconds = 3600;
 
 /// Asks every voter, and returns the most complete copy of each point.
 std::map<int64_t, StoredPoint> fetch_points(AdminApi& api, const HttpQuery& query) {
-  std::vector<NodeConfig> voters = get_current_cluster(api).nodes;
-  std::erase_if(voters, [](const NodeConfig& node) { return !node.is_voter; });
   std::mutex mutex;
   std::map<int64_t, StoredPoint> points;
-  const size_t answer_count = call_nodes(voters, [&](const NodeConfig& voter) {
+  const size_t answer_count = call_voters(get_current_cluster(api), [&](const NodeConfig& voter) {
     const json records =
         AdminClient(voter, api.get_context().get_secrets()).get_json(kRecordsPath, query, kRequestTimeout);
     const std::scoped_lock lock(mutex);

@@ -17,11 +17,9 @@ constexpr std::chrono::seconds kCommandTimeout{30};
 
 /// Returns the state of each voter that answers, by id.
 std::map<NodeId, json> fetch_voter_states(const ClusterConfig& cluster, const Secrets& secrets) {
-  std::vector<NodeConfig> voters;
-  std::ranges::copy_if(cluster.nodes, std::back_inserter(voters), &NodeConfig::is_voter);
   std::map<NodeId, json> states;
   std::mutex mutex;
-  call_nodes(voters, [&](const NodeConfig& voter) {
+  call_voters(cluster, [&](const NodeConfig& voter) {
     json state = AdminClient(voter, secrets).get_json("/v1/upstream/voter/state", {}, kStateTimeout);
     const std::scoped_lock lock(mutex);
     states[voter.id] = std::move(state);

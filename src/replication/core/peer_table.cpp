@@ -118,6 +118,16 @@ uint8_t PeerTable::find_cluster_wire_version() const {
   return version;
 }
 
+std::vector<std::string> PeerTable::list_nodes_of_unknown_release() const {
+  std::vector<std::string> names;
+  for (const RosterEntry& node : roster_.nodes) {
+    const Summary& summary = get_peer(node.id).summary;
+    if (!summary.wire_version || summary.stop_kind || (summary.is_draining && !is_reachable(node.id)))
+      names.push_back(node.name);
+  }
+  return names;
+}
+
 uint64_t PeerTable::find_site_rule_version() const {
   uint64_t highest = 0;
   for (const RosterEntry& node : roster_.nodes) {

@@ -89,6 +89,9 @@ class PeerTable {
   [[nodiscard]] uint8_t find_lowest_wire_version() const;
   /// The same, including the nodes that the reachable voters have heard.
   [[nodiscard]] uint8_t find_cluster_wire_version() const;
+  /// Returns the names of the nodes whose next process may be of another release: those that this voter has never
+  /// heard, and those that are stopping or have stopped on request. A crashed node keeps the release that it reported.
+  [[nodiscard]] std::vector<std::string> list_nodes_of_unknown_release() const;
   /// Returns the highest rule version that a reachable peer has heard a node run, and that is at most the version which
   /// that peer has compiled. It exceeds the active version if filters have run a set that too few nodes can store.
   [[nodiscard]] uint64_t find_site_rule_version() const;

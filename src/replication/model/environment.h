@@ -43,7 +43,8 @@ struct RuleEditBatch {
   uint64_t version_min = 0;  ///< If the base's version is lower, its content takes this number before the edits apply.
   std::vector<SharedBytes> edits;
   uint64_t active_version = 0;  ///< Below the base's version if the batch replaces a set that cannot be activated.
-  uint8_t cluster_wire_version = kWireFormatVersion;  ///< The lowest of any node.
+  uint8_t cluster_wire_version = kWireFormatVersion;  ///< The lowest that a node has reported.
+  std::vector<std::string> nodes_of_unknown_release;  ///< See PeerTable::list_nodes_of_unknown_release.
 };
 
 struct RuleEditOutcome {

@@ -78,6 +78,8 @@ struct SessionLimits {
   QuotaFinder find_quota;
   /// False promises that every ServiceQuota::session_count_max is kUnlimited, which saves strong inserts the look-up.
   bool has_session_quotas = true;
+  /// A node of a lower wire version cannot load the rule set.
+  uint8_t wire_version_min = 0;
   /// Gives a session the timeout class of its service, if that is longer. Without it, a submitted class stands.
   std::function<void(SessionEntry&)> raise_timeout_class;
 

@@ -187,6 +187,7 @@ struct Status {
   uint64_t site_rule_version = 0;  ///< See PeerTable::find_site_rule_version.
   /// The lowest wire version of any node, as far as this node and the voters have heard from it.
   uint8_t cluster_wire_version = 0;
+  std::optional<uint8_t> primary_wire_version;
   Routing routing;
   bool is_mirror_silent = false;
   Counters counters;

@@ -32,8 +32,13 @@ const RuleEditQueue::Decision* RuleEditQueue::request_decision(NodeId source, ui
 void RuleEditQueue::start_batch(const RuleSet& base, uint64_t version_min, bool must_renumber) {
   if (batch_ || (offered_edits_.empty() && !must_renumber)) return;
   Batch& batch = batch_.emplace(Batch{environment_.draw_token(), store_.get_state().stored_rules, base.id.version});
-  RuleEditBatch request{
-      batch.id, base, version_min, {}, store_.get_state().active_rules.version, peers_.find_cluster_wire_version()};
+  RuleEditBatch request{batch.id,
+                        base,
+                        version_min,
+                        {},
+                        store_.get_state().active_rules.version,
+                        peers_.find_cluster_wire_version(),
+                        peers_.list_nodes_of_unknown_release()};
   for (const auto& [token, content] : offered_edits_) {
     batch.tokens.push_back(token);
     request.edits.push_back(content);

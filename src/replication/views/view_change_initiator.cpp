@@ -71,6 +71,15 @@ std::optional<ViewPlan> ViewChangeInitiator::advance_view_change() {
   const bool lacks_capacity = local_.lacks_capacity() || loader_.is_capacity_too_low();
   if (phase_ >= Phase::kFence && (view_.get_leadership() != Leadership::kElecting || lacks_capacity)) abort();
   if (!peers_.is_voter(peers_.get_local_id()) || lacks_capacity) return std::nullopt;
+  if (phase_ != Phase::kIdle || !must_replace_primary()) {
+    takeover_time_ = kNever;
+  } else if (takeover_time_ == kNever) {
+    takeover_time_ = std::max(start_time_, clock_.get_now() + kPollInterval + draw_delay(kPeerTimeout));
+  } else if (clock_.poll_timer(takeover_time_, {})) {
+    // No voter answers a pre-vote while it hears a leader.
+    is_recovery_ = false;
+    start_election();
+  }
   if (phase_ <= Phase::kPreVote && view_.find_leader()) {
     if (phase_ == Phase::kPreVote) enter_phase(Phase::kIdle);
     leaderless_since_ = kNever;
@@ -80,6 +89,15 @@ std::optional<ViewPlan> ViewChangeInitiator::advance_view_change() {
   if (phase_ == Phase::kPreVote) run_pre_vote();
   if (phase_ == Phase::kFence) run_fence();
   return phase_ == Phase::kFetch ? run_fetch() : std::nullopt;
+}
+
+bool ViewChangeInitiator::must_replace_primary() const {
+  const std::optional<NodeId> primary = view_.find_primary();
+  if (!primary || view_.is_leader()) return false;
+  const Summary& summary = peers_.get_peer(*primary).summary;
+  return summary.wire_version.value_or(0) < local_.rule_wire_version_min && summary.can_vote() &&
+         local_.summary.running_rule_version >= store_.get_state().active_rules.version && local_.summary.is_current &&
+         !local_.summary.is_draining && local_.summarize().can_vote();
 }
 
 void ViewChangeInitiator::run_idle() {
@@ -186,7 +204,10 @@ void ViewChangeInitiator::run_pre_vote() {
     return;
   // Without a proof, a missing node may hold more than the others, and gets time to start.
   if (is_recovery_ && !has_waited_for_others(is_proved_complete() ? kPeerTimeout : kStallTimeout)) return;
+  start_election();
+}
 
+void ViewChangeInitiator::start_election() {
   // Every answer has already raised this node's fence to its own. If the images are lost, only rule sets name a view.
   View highest = view_.get_fence();
   for (const auto& [node, answer] : answers_) {

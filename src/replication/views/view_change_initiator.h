@@ -53,6 +53,9 @@ class ViewChangeInitiator {
 
   void enter_phase(Phase phase);
   void abort();
+  /// Returns true if the primary's release cannot load the active rule set, and this voter could lead in its place.
+  [[nodiscard]] bool must_replace_primary() const;
+  void start_election();
   void run_idle();
   void run_pre_vote();
   void run_fence();
@@ -93,6 +96,7 @@ class ViewChangeInitiator {
   Instant process_start_ = kNever;
   Instant start_time_;
   Instant leaderless_since_ = kNever;
+  Instant takeover_time_ = kNever;  ///< Set while must_replace_primary() holds.
   Instant quorum_time_ = kNever;
   Instant forced_until_ = kNever;
   bool is_recovery_ = false;

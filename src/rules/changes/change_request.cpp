@@ -41,6 +41,10 @@ static void visit_fields(auto& codec, Is<RevokeToken> auto& revocation) { codec(
 static void visit_fields(auto& codec, Is<SessionCheck> auto& check) {
   codec(check.version, check.dependency_hash, check.hazards);
 }
+static bool uses_added_fields(const ServerEdit& edit) {
+  return !edit.replaced_names.empty() || !edit.tenants.empty() ||
+         std::ranges::any_of(edit.omitted_settings, &OmittedSettings::has_services);
+}
 static void visit_fields(auto& codec, Is<ChangeRequest> auto& request) {
   bool reserved_flag = false;
   codec(request.id, request.known_version, request.author, request.expected_version, request.is_confirmed,
@@ -53,10 +57,7 @@ static void visit_fields(auto& codec, Is<ChangeRequest> auto& request) {
   if (auto* update = std::get_if<FeedUpdate>(&request.operation)) {
     if (has_added_fields(update->expected_hash.has_value())) codec(update->expected_hash);
   } else if (auto* edit = std::get_if<ServerEdit>(&request.operation)) {
-    if (!has_added_fields(!edit->replaced_names.empty() || !edit->tenants.empty() ||
-                          std::ranges::any_of(edit->omitted_settings, &OmittedSettings::has_services))) {
-      return;
-    }
+    if (!has_added_fields(uses_added_fields(*edit))) return;
     codec(edit->replaced_names, edit->tenants, edit->expected_hash);
     for (auto& omitted : edit->omitted_settings)
       codec(omitted.services_without_profile, omitted.services_without_timeout);
@@ -73,6 +74,12 @@ uint64_t draw_request_id() {
 }
 
 uint64_t derive_request_id(std::string_view key) { return XXH3_64bits(key.data(), key.size()) >> 1; }
+
+bool is_readable_by_previous_release(const Operation& operation) {
+  if (const auto* update = std::get_if<FeedUpdate>(&operation)) return !update->expected_hash;
+  if (const auto* edit = std::get_if<ServerEdit>(&operation)) return !uses_added_fields(*edit);
+  return operation.index() <= Operation(Kick{}).index();
+}
 
 Bytes encode_request(const ChangeRequest& request) { return encode_fields(request); }
 

@@ -136,6 +136,8 @@ uint64_t draw_request_id();
 /// Returns the id for a key that a client chose.
 uint64_t derive_request_id(std::string_view key);
 
+/// Returns false if only a primary that reads the newest rule format can decode `operation`.
+bool is_readable_by_previous_release(const Operation& operation);
 Bytes encode_request(const ChangeRequest& request);
 /// Throws DecodeError. The values are validated when the request is applied.
 ChangeRequest decode_request(ByteView encoded);

@@ -715,9 +715,22 @@ void RuleEditor::apply_operation(const RevokeToken& revocation, Attempt& attempt
   attempt.record.summary = kTokenSummaryPrefix + revocation.name + " revoked";
 }
 
+void RuleEditor::set_format_max(uint32_t format_max, std::vector<std::string> nodes_of_unknown_release) {
+  if (format_max < kRuleFormatVersion) nodes_of_unknown_release.clear();
+  nodes_of_unknown_release_ = std::move(nodes_of_unknown_release);
+  format_max_ = nodes_of_unknown_release_.empty() ? format_max : kRuleFormatVersion - 1;
+  if (format_max_ < kRuleFormatVersion) format_max_ = std::max(format_max_, choose_format(spec_));
+}
+
 void RuleEditor::require_format(uint32_t format, std::string_view feature) const {
   if (format <= format_max_) return;
-  throw Error("a node of {} cannot read {}; finish the upgrade first", get_release_name(format_max_), feature);
+  if (!nodes_of_unknown_release_.empty()) {
+    throw Refusal(
+        "{} may return with {}, which cannot read {}; repeat this when every node runs, or after `seawall cluster "
+        "remove`",
+        fmt::join(nodes_of_unknown_release_, ", "), get_release_name(format_max_), feature);
+  }
+  throw Refusal("a node of {} cannot read {}; finish the upgrade first", get_release_name(format_max_), feature);
 }
 
 void RuleEditor::apply_operation(const FeedUpdate& update, Attempt& attempt) {

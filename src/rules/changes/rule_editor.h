@@ -24,8 +24,9 @@ class RuleEditor {
   ChangeResult apply_request(const ChangeRequest& request, int64_t now);
   /// Renumbers the content, so that it supersedes a set that another primary numbered up to `version` - 1.
   void raise_version(uint64_t version) { spec_.version = std::max(spec_.version, version); }
-  /// Refuses the changes that a node whose newest rule format is `format_max` could not load.
-  void set_format_max(uint32_t format_max) { format_max_ = format_max; }
+  /// Refuses the changes that would raise the set's format above `format_max`, or, if `nodes_of_unknown_release` is not
+  /// empty, above that of the previous release. A node that cannot read the present format restricts no change.
+  void set_format_max(uint32_t format_max, std::vector<std::string> nodes_of_unknown_release = {});
   /// Records that the set is a cluster's initial file, stored without a log. Above version 1, it may be a backup.
   void record_initial_file() {
     spec_.replaced_items = {.is_incomplete = spec_.version > 1};
@@ -63,7 +64,7 @@ class RuleEditor {
   void apply_operation(const CreateToken& creation, Attempt& attempt);
   void apply_operation(const RevokeToken& revocation, Attempt& attempt);
 
-  /// Throws an Error, which names `feature`, while a node cannot read `format`.
+  /// Throws an Error, which names `feature`, unless every node is known to read `format`.
   void require_format(uint32_t format, std::string_view feature) const;
   /// Adds `blocks`, or sets the new end of those that exist. Throws before it changes anything.
   void put_timed_blocks(std::span<const Rule> blocks);
@@ -75,6 +76,7 @@ class RuleEditor {
   Spec spec_;
   ChangeLog log_;
   uint32_t format_max_ = kRuleFormatVersion;
+  std::vector<std::string> nodes_of_unknown_release_;  ///< Empty unless only they restrict `format_max_`.
 };
 
 /// Returns whether `operation` removes an address at which `spec` lists several servers.

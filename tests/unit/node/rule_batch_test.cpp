@@ -1,6 +1,6 @@
 // Replicas that apply their edits with the production editor, and so keep real change logs.
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "node/replica/rule_batch_editor.h"
 #include "rules/formats/parser.h"
@@ -18,6 +18,10 @@ rules::ServerEdit make_server_edit(const std::string& service, const std::string
   return {.added_servers = {{parse_address("192.0.2.1"), name, policy}}, .replaces_existing = true};
 }
 
+rules::CreateToken make_token_creation(const std::string& name) {
+  return {{.name = name, .hash = Bytes(32, static_cast<uint8_t>(name.front())), .scopes = kTenantScopes}};
+}
+
 class RuleBatchTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -26,13 +30,13 @@ class RuleBatchTest : public testing::Test {
     cluster.batch_editor = [](const RuleEditBatch& batch) { return RuleBatchEditor().apply_batch(batch, 0); };
     cluster.start_all();
   }
-  RequestId start_edit(NodeId node, uint64_t request_id, const rules::ServerEdit& edit) {
+  RequestId start_edit(NodeId node, uint64_t request_id, const rules::Operation& edit) {
     const auto content =
         std::make_shared<const Bytes>(rules::encode_request({request_id, 1, "panel", {}, false, edit}));
     return cluster.start_request(
         node, [&](Replica& replica, RequestId id, Instant now) { replica.edit_rules(id, content, now); });
   }
-  ChangeResult run_edit(uint64_t request_id, const rules::ServerEdit& edit) {
+  ChangeResult run_edit(uint64_t request_id, const rules::Operation& edit) {
     return rules::decode_result(to_byte_view(cluster.wait_for_result(start_edit(kFilter, request_id, edit)).message));
   }
   /// The primary applies request 1 while it is isolated, and its successor applies the equal request 2. Returns the
@@ -80,6 +84,56 @@ TEST(RuleBatchEditor, RefusesOnlyTheEditWhoseResultNoNodeCouldLoad) {
   outcome = editor.apply_batch(batch, 0);
   EXPECT_FALSE(outcome.rule_set);
   EXPECT_EQ(rules::decode_result(to_byte_view(outcome.results.at(0).message)).status, ChangeStatus::kInvalid);
+}
+
+TEST_F(RuleBatchTest, NodeThatThePrimaryHasNeverHeardDelaysOnlyAHigherFormat) {
+  const auto restart_voters_without_last_filter = [&] {
+    cluster.kill_node(4);
+    for (const NodeId voter : {0, 1, 2}) {
+      cluster.run_for(2s);
+      cluster.start_node(voter);
+      ASSERT_TRUE(cluster.run_until([&] { return cluster.are_all_ready(); }, 20s));
+    }
+  };
+  restart_voters_without_last_filter();
+  const ChangeResult refusal = run_edit(1, make_token_creation("a"));
+  EXPECT_EQ(refusal.status, ChangeStatus::kRefused);
+  EXPECT_THAT(refusal.error, testing::StartsWith(cluster.options.roster.get_name(4) + " may return"));
+  EXPECT_EQ(run_edit(2, make_server_edit("udp/1")).status, ChangeStatus::kApplied);
+
+  cluster.start_node(4);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.are_all_ready(); }));
+  EXPECT_EQ(run_edit(3, make_token_creation("a")).status, ChangeStatus::kApplied);
+  restart_voters_without_last_filter();
+  EXPECT_EQ(run_edit(4, make_token_creation("b")).status, ChangeStatus::kApplied);
+  EXPECT_EQ(run_edit(5, rules::RevokeToken{"a"}).status, ChangeStatus::kApplied);
+}
+
+TEST_F(RuleBatchTest, NodeThatStopsOnRequestDelaysAHigherFormatButACrashedOneDoesNot) {
+  cluster.run_request(4, [](Replica& replica, RequestId id, Instant now) { replica.start_shutdown(id, now); });
+  cluster.run_for(100ms);
+  EXPECT_EQ(run_edit(1, make_token_creation("a")).status, ChangeStatus::kRefused);
+  cluster.kill_node(4);
+  cluster.run_for(1s);
+  EXPECT_EQ(run_edit(2, make_token_creation("a")).status, ChangeStatus::kRefused);
+
+  cluster.start_node(4);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.are_all_ready(); }));
+  cluster.kill_node(4);
+  cluster.run_for(1s);
+  EXPECT_EQ(run_edit(3, make_token_creation("a")).status, ChangeStatus::kApplied);
+}
+
+TEST_F(RuleBatchTest, NodeThatCannotReadTheActiveRulesRestrictsNoChange) {
+  ASSERT_EQ(run_edit(1, make_token_creation("a")).status, ChangeStatus::kApplied);
+  cluster.start_node(4).has_wire_version_2 = true;
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_node(kFilter).get_status().cluster_wire_version == 2; }));
+  const rules::Spec file = rules::parse_rules("version = 9\n[[protected]]\nprefix = '192.0.0.0/16'\n", "test");
+  const auto push =
+      std::make_shared<const Bytes>(rules::encode_request({2, 2, "", {}, true, rules::Push{encode(file)}}));
+  const RequestResult result = cluster.run_request(
+      kFilter, [&](Replica& replica, RequestId id, Instant now) { replica.edit_rules(id, push, now); });
+  EXPECT_EQ(rules::decode_result(to_byte_view(result.message)).error, "");
 }
 
 TEST_F(RuleBatchTest, FormerPrimaryDoesNotApplyAConfirmedRequestAgain) {
@@ -135,7 +189,7 @@ TEST_F(RuleBatchTest, PrimaryAppliesNoUncheckedRemovalOfASharedAddress) {
   run_edit(3, make_server_edit("udp/1", "first"));
   ASSERT_EQ(run_edit(4, make_server_edit("udp/2", "second")).server_count, 2);
   EXPECT_EQ(run_edit(5, removal).status, ChangeStatus::kCheckOutdated);
-  EXPECT_EQ(run_edit(6, {.removed_servers = {"second"}}).status, ChangeStatus::kApplied);
+  EXPECT_EQ(run_edit(6, rules::ServerEdit{.removed_servers = {"second"}}).status, ChangeStatus::kApplied);
 }
 
 }  // namespace

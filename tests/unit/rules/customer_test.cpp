@@ -205,7 +205,10 @@ TEST_F(RuleEditorTest, CustomersAndTokensWaitForTheEndOfAnUpgrade) {
       editor.set_format_max(format_max);
       EXPECT_THAT(editor.apply_request({++last_request_id, 2, "", {}, false, operation}, now).error, HasSubstr(commit));
     }
+    EXPECT_FALSE(is_readable_by_previous_release(operation));
   }
+  EXPECT_TRUE(is_readable_by_previous_release(ServerEdit{.added_servers = {make_server(2, "udp/1", "b")}}));
+  EXPECT_TRUE(is_readable_by_previous_release(Kick{}));
   EXPECT_LT(choose_format(get_spec()), 3);
 }
 
