@@ -33,7 +33,7 @@ nearly every run; see [the independent check](steal-free-clock-check.md). Its re
 allowed about 13 of 32 cores and the spinning took 10 of them: steal time was 44 to 57% with the heartbeats and 13% without, alternating, and tests failed.
 Letting a thread sleep in a held clock starved it, because the next hold often began before it ran: one iteration waited 91 times, for 1.1 s.
 Now the other cores just run on. That run also showed that a host which wakes a halted core late reports only about half of it as steal time,
-so a stall is also proved by the absence of busy ticks. Because steal time rises with the suite's own load then, workers also wait for a quiet
+so twice the steal time counts if the core had no busy ticks. Without that cap, a model tester hid a softirq on an idle core, which has no ticks. Because steal time rises with the suite's own load then, workers also wait for a quiet
 interval before a test.
 
 **Not covered.** A host that is merely slow; the CPU time that the other cores gain during a stall; and a core that waits for a

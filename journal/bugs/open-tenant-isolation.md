@@ -10,3 +10,6 @@
 | tenants-10 | `--replace` takes one of a customer's two addresses without `--confirm` | The hazard needs the name to lose every address |
 | tenants-6, operator-8 | After a rollback, the earlier release fails on the rule history | It decodes every file, also those of a newer format |
 | tenants-7 | A filter's restart loses up to 250 ms of each server's traffic, and all but 10 s while the voters are down | The first reading compares owners with no rule set, and a stop saves two slices |
+
+**Draft:** `experiments/tenant_isolation.patch` has fixes and tests for these bugs. It has never been compiled. It shows a player who was connected at an
+assignment only after a sampled packet, so a nearly idle one may never appear.

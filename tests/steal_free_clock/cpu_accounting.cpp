@@ -72,9 +72,10 @@ int64_t StealAccount::prove_stall(int64_t duration_ns) {
   const int64_t balance_ns = times.steal_ns - previous.steal_ns - overdraft_ns_;
   const int64_t proved_ns = std::min(duration_ns, balance_ns + kStatUnitNs);
   overdraft_ns_ = std::max<int64_t>(proved_ns - balance_ns, 0);
-  // A host that wakes a halted CPU late reports only a part of that as steal time.
+  // A host that wakes a halted CPU late reports only about half of that as steal time. The absence of busy ticks
+  // alone proves nothing, because an idle CPU has no ticks during a softirq.
   const int64_t executed_ns_max = times.busy_ns - previous.busy_ns + kStatUnitNs;
-  return std::max(proved_ns, duration_ns - executed_ns_max);
+  return std::max(proved_ns, std::min(duration_ns - executed_ns_max, 2 * (times.steal_ns - previous.steal_ns)));
 }
 
 }  // namespace seawall::steal_free_clock

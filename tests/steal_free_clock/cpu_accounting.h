@@ -19,7 +19,7 @@ struct CpuTimes {
 CpuTimes read_cpu_times(int cpu);
 
 /// Compares one CPU's stalls with its steal time. A part of a stall is proved by steal time, with an overdraft of one
-/// unit of /proc/stat, or by exceeding the time in which the CPU has executed any of this machine's code.
+/// unit of /proc/stat, or by twice that time if the CPU has had no busy ticks in it.
 class StealAccount {
  public:
   explicit StealAccount(int cpu);
