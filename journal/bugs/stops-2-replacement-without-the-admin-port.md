@@ -6,6 +6,7 @@
 
 **Cause:** Only the command's drain checked a replacement, and it skips the drain of a node that does not answer.
 
-**Fix:** The primary checks a changed roster entry of a running node as that node's stop, as it does a removal.
+**Fix:** The primary checks a changed roster entry of a running node as that node's stop, as it does a removal. A first version also refused a node that
+published its own new address, and failed `test_a_site_restarts_with_two_new_voter_addresses_in_its_cluster_file` once.
 
 **Test:** `RemovalTest.VoterThatTheQuorumNeedsKeepsItsAddress`.

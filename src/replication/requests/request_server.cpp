@@ -69,7 +69,7 @@ std::optional<RequestResult> RequestServer::evaluate(Job& job, std::vector<Recor
   const auto* put = std::get_if<request::PutNode>(&operation);
   std::optional<std::string> refusal =
       put != nullptr
-          ? put_in_roster(peers_, put->node, find_stopping_nodes(), roster)
+          ? put_in_roster(peers_, job.source, put->node, find_stopping_nodes(), roster)
           : remove_from_roster(peers_, std::get<request::RemoveNode>(operation).node, find_stopping_nodes(), roster);
   if (refusal) return RequestResult{RequestOutcome::kRefused, std::move(*refusal)};
   records.emplace_back(record::SetRoster{std::move(roster), token});

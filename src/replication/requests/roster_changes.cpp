@@ -27,8 +27,8 @@ std::optional<std::string> check_retirement(const PeerTable& peers, NodeId node,
 
 }  // namespace
 
-std::optional<std::string> put_in_roster(const PeerTable& peers, const RosterEntry& node, const NodeSet& stopping_nodes,
-                                         Roster& roster) {
+std::optional<std::string> put_in_roster(const PeerTable& peers, NodeId source, const RosterEntry& node,
+                                         const NodeSet& stopping_nodes, Roster& roster) {
   if (node.id >= kNodeCountMax) return fmt::format("node id {} is above the limit of {}", node.id, kNodeCountMax - 1);
   for (RosterEntry& listed : roster.nodes) {
     if (listed.id != node.id && listed.name != node.name) continue;
@@ -36,8 +36,9 @@ std::optional<std::string> put_in_roster(const PeerTable& peers, const RosterEnt
       return fmt::format("{} (id {}) is already in the cluster with another id, name or role; remove it first",
                          listed.name, listed.id);
     }
-    if (listed == node) return std::nullopt;
-    if (auto refusal = check_retirement(peers, node.id, DrainPurpose::kStop, stopping_nodes)) return refusal;
+    if (source != node.id && listed != node) {
+      if (auto refusal = check_retirement(peers, node.id, DrainPurpose::kStop, stopping_nodes)) return refusal;
+    }
     listed = node;
     return std::nullopt;
   }

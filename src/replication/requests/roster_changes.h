@@ -11,9 +11,10 @@ namespace seawall::replication {
 // The primary's checks of changes to the set of running nodes. Each returns the reason for a refusal, or nothing.
 // With at most three voters and one change at a time, the quorums of successive rosters overlap.
 
-/// Adds or updates `node` in `roster`.
-std::optional<std::string> put_in_roster(const PeerTable& peers, const RosterEntry& node, const NodeSet& stopping_nodes,
-                                         Roster& roster);
+/// Adds or updates `node` in `roster`, as requested through `source`. A node that publishes its own entry keeps
+/// running.
+std::optional<std::string> put_in_roster(const PeerTable& peers, NodeId source, const RosterEntry& node,
+                                         const NodeSet& stopping_nodes, Roster& roster);
 std::optional<std::string> remove_from_roster(const PeerTable& peers, NodeId node, const NodeSet& stopping_nodes,
                                               Roster& roster);
 /// A drain waits this long for enough other nodes to be ready and routed. A router whose BFD session is down may take a

@@ -62,6 +62,7 @@ TEST_F(RemovalTest, VoterThatTheQuorumNeedsKeepsItsAddress) {
   voter.descriptor = R"({"peer_address": "192.0.2.9:1"})";
   const auto put = [&](Replica& replica, RequestId request, Instant now) { replica.put_node(request, voter, now); };
   EXPECT_EQ(cluster.run_request(0, put).outcome, RequestOutcome::kRefused);
+  EXPECT_EQ(cluster.run_request(voter.id, put).outcome, RequestOutcome::kSucceeded);
 }
 
 }  // namespace
