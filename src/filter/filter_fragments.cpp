@@ -96,9 +96,9 @@ bool Filter::try_hold_fragment(size_t index, const Packet& packet, const BatchCo
              packet.destination_port,
              packet.protocol};
   }
-  const bool is_accepted =
-      state_.fragment_buffer.add_fragment(read_fragment_header(packet), is_held ? batch_.datagrams[index] : ByteView(),
-                                          first, context.next_hop, context.now, fragment_groups_);
+  const bool is_accepted = state_.fragment_buffer.add_fragment(
+      read_fragment_header(packet), is_held ? batch_.datagrams[index] : ByteView(), first, context.next_hop,
+      context.overload_level != OverloadLevel::kNone, context.now, fragment_groups_);
   if (is_held && !is_accepted) verdict = {Reason::kUnrelatedFragment};
   return is_held && is_accepted;
 }

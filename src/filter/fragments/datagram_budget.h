@@ -9,7 +9,8 @@ namespace seawall::filter {
 
 /// Limits the incomplete datagrams per second that enter one part of the FragmentBuffer. Any thread may call it.
 ///
-/// Preferred datagrams, and then those of servers without a flood, may incur more debt, so a flood leaves them tokens.
+/// A datagram of a higher rank may incur more debt, so a flood of a lower rank leaves it tokens. A flood can earn a
+/// Priority, but cannot make its target quiet, so a quiet server or port adds more to the rank than any Priority.
 class DatagramBudget {
  public:
   struct Rates {
@@ -17,29 +18,41 @@ class DatagramBudget {
     uint64_t per_server;
   };
 
+  /// The hashes of a datagram's destination address, and of that address with the port.
+  struct Target {
+    uint32_t server_hash = 0;
+    uint32_t port_hash = 0;
+  };
+
+  enum Priority : uint8_t { kFirstAttempt, kKnownFlow, kAllowedOrExpected, kPriorityCount };
+
   explicit DatagramBudget(Rates rates)
       : total_cost_(compute_cost(rates.total, 1)), server_cost_(compute_cost(rates.per_server, 1)) {}
 
-  bool try_charge_datagram(uint64_t server_hash, bool is_preferred, BucketTime now) {
-    Server& server = servers_[server_hash % kServerCount];
-    const bool is_quiet = server.demand.get_debt(now) < kBucketSecond / 2;
-    server.demand.try_take(now, kQuietCost, kBucketSecond);
-    const BucketTime tolerance = kBurst * (1 + (is_quiet ? 1 : 0) + (is_preferred ? 2 : 0));
+  bool try_charge_datagram(Target target, Priority priority, BucketTime now) {
+    Server& server = servers_[target.server_hash % kBucketCount];
+    BucketTime tolerance = kBurst + priority * kBurstPerRank;
+    for (TokenBucket* demand : {&server.demand, &port_demands_[target.port_hash % kBucketCount]}) {
+      if (demand->get_debt(now) < kBucketSecond / 2) tolerance += kPriorityCount * kBurstPerRank;
+      demand->try_take(now, kQuietCost, kBucketSecond);
+    }
     return server.budget.try_take(now, server_cost_, tolerance) && total_.try_take(now, total_cost_, tolerance);
   }
 
-  void refund_datagram(uint64_t server_hash) {
-    Server& server = servers_[server_hash % kServerCount];
+  void refund_datagram(Target target) {
+    Server& server = servers_[target.server_hash % kBucketCount];
     server.demand.refund(kQuietCost);
+    port_demands_[target.port_hash % kBucketCount].refund(kQuietCost);
     server.budget.refund(server_cost_);
     total_.refund(total_cost_);
   }
 
  private:
-  /// Servers share these buckets by their hash.
-  static constexpr size_t kServerCount = 16384;
+  /// Servers, and ports, share this many buckets by their hash.
+  static constexpr size_t kBucketCount = 16384;
   static constexpr BucketTime kBurst = kBucketSecond / 8;
-  /// A server is quiet while it is offered under 10 incomplete datagrams per second.
+  static constexpr BucketTime kBurstPerRank = kBucketSecond / 32;
+  /// A server or port is quiet while it is offered under 10 incomplete datagrams per second.
   static constexpr BucketTime kQuietCost = kBucketSecond / 10;
 
   struct Server {
@@ -50,7 +63,8 @@ class DatagramBudget {
   BucketTime total_cost_;
   BucketTime server_cost_;
   TokenBucket total_{};
-  std::vector<Server> servers_ = std::vector<Server>(kServerCount);
+  std::vector<Server> servers_ = std::vector<Server>(kBucketCount);
+  std::vector<TokenBucket> port_demands_ = std::vector<TokenBucket>(kBucketCount);
 };
 
 }  // namespace seawall::filter

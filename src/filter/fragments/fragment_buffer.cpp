@@ -21,10 +21,14 @@ constexpr uint64_t kSourceNoticeRate = 50'000;
 constexpr std::array<uint64_t, 4> kSiteNoticeRates{1, 50'000, 250'000, 1'000'000};
 
 /// A datagram that stays incomplete costs a worker about 4 microseconds in cache misses, so these rates bound the time
-/// that a flood can take. Anyone can send from addresses without a session.
-constexpr DatagramBudget::Rates kSessionlessRates{.total = 10'000, .per_server = 4000};
-constexpr DatagramBudget::Rates kSessionRates{.total = 50'000, .per_server = 20'000};
-/// An address with a session needs no budget while it has fewer incomplete datagrams.
+/// that a flood can take.
+constexpr DatagramBudget::Rates kNormalRates{.total = 50'000, .per_server = 20'000};
+/// They replace kNormalRates without a session, under an overload or above kFloodDemandRate.
+constexpr DatagramBudget::Rates kFloodRates{.total = 10'000, .per_server = 4000};
+/// New datagrams per second in one part that take a third of a worker's time. This acts before a backlog forms.
+constexpr uint64_t kFloodDemandRate = 80'000;
+constexpr BucketTime kFloodDemandBurst = kBucketSecond / 50;
+/// An address with a session or a passed first fragment needs no normal budget with fewer incomplete datagrams.
 constexpr size_t kFreeDatagramCount = 8;
 /// A datagram that is complete within this time was cheap, and its tokens are refunded.
 constexpr Duration kRefundDuration = std::chrono::milliseconds(20);
@@ -48,6 +52,7 @@ struct Arrival {
   std::optional<FirstFragment> first;
   Endpoint next_hop;
   std::optional<NodeId> holder;
+  bool is_overloaded = false;
 };
 
 struct HeldFragment {
@@ -95,6 +100,7 @@ struct Datagram : ListHook<ByPart>, ListHook<BySource>, ListHook<ByChange> {
   Endpoint next_hop;  ///< For the router that sent its latest fragment.
   Instant expiry;
   DatagramBudget* charged_budget = nullptr;
+  DatagramBudget::Target charged_target;
   Instant refund_end = Instant::min();
   size_t size = 0;
   uint8_t part = 0;
@@ -121,8 +127,11 @@ struct Source : DatagramQueue<BySource> {
   bool has_passed_first_fragment = false;
 };
 
-/// Returns whether a first fragment with this reason is more than any spoofed first attempt.
-bool has_evidence(Reason reason) { return reason <= Reason::kExpectedReply && reason != Reason::kAdmitted; }
+DatagramBudget::Priority get_priority(Reason reason) {
+  if (reason == Reason::kAllowRule || reason == Reason::kExpectedReply) return DatagramBudget::kAllowedOrExpected;
+  const bool is_known = reason < Reason::kExpectedReply && reason != Reason::kAdmitted;
+  return is_known ? DatagramBudget::kKnownFlow : DatagramBudget::kFirstAttempt;
+}
 
 }  // namespace
 
@@ -149,9 +158,7 @@ class FragmentBuffer::Shard {
     }
     mark_changed(datagram);
     const bool is_complete = datagram.is_complete();
-    if (is_complete && now < datagram.refund_end) {
-      datagram.charged_budget->refund_datagram(buffer_.hash_(datagram.key.destination));
-    }
+    if (is_complete && now < datagram.refund_end) datagram.charged_budget->refund_datagram(datagram.charged_target);
     if (datagram.first && is_complete) {
       take_group(datagram, Outcome::kUndecided, groups);
       if (!datagram.is_split) erase_datagram(datagram, groups);  // Otherwise a sweep must report its last fragments.
@@ -213,9 +220,9 @@ class FragmentBuffer::Shard {
     const Part session_part = level == PairLevel::kWeak ? kWeakAddress : kStrongAddress;
     const Part part = level == PairLevel::kNone ? kUnknownAddress : session_part;
     if (arrival.header.range.size == 0) return nullptr;
-    DatagramBudget* const budget = find_budget(arrival, part);
-    if (budget != nullptr && !budget->try_charge_datagram(buffer_.hash_(arrival.header.key.destination),
-                                                          is_preferred(arrival, part), to_bucket_time(now))) {
+    DatagramBudget* const budget = select_budget(arrival, part, to_bucket_time(now));
+    const DatagramBudget::Target target = hash_target(arrival);
+    if (budget != nullptr && !budget->try_charge_datagram(target, find_priority(arrival, part), to_bucket_time(now))) {
       return nullptr;
     }
     if (datagrams_.empty()) buffer_.used_shard_count_.fetch_add(1, std::memory_order_relaxed);
@@ -223,6 +230,7 @@ class FragmentBuffer::Shard {
     datagram.key = arrival.header.key;
     datagram.hash = hash;
     datagram.charged_budget = budget;
+    datagram.charged_target = target;
     if (budget != nullptr) datagram.refund_end = now + kRefundDuration;
     datagram.pair_hash = arrival.pair_hash;
     std::unique_ptr<Source>& source = sources_[arrival.pair_hash];
@@ -235,24 +243,39 @@ class FragmentBuffer::Shard {
     return &datagram;
   }
 
-  /// Returns the budget of a new datagram from an address of `part`, or null if it needs none.
-  DatagramBudget* find_budget(const Arrival& arrival, Part part) {
-    if (part != kUnknownAddress) {
-      const auto source = sources_.find(arrival.pair_hash);
-      if (source == sources_.end() || source->second->datagram_count < kFreeDatagramCount) return nullptr;
-    } else if (arrival.header.range.offset == 0) {
-      if (arrival.holder) return nullptr;  // The holder has charged it, and kSiteNoticeRates bound its notices.
-      part = kPassedFirstFragment;
-    }
-    return &buffer_.datagram_budgets_.at(part);
+  DatagramBudget::Target hash_target(const Arrival& arrival) const {
+    const uint64_t server_hash = buffer_.hash_(arrival.header.key.destination);
+    const uint64_t port_hash = buffer_.hash_(server_hash, arrival.first ? arrival.first->server_port : 0);
+    return {static_cast<uint32_t>(server_hash), static_cast<uint32_t>(port_hash)};
   }
 
-  bool is_preferred(const Arrival& arrival, Part part) const {
-    if (part != kUnknownAddress) return false;
-    if (arrival.first) return has_evidence(arrival.first->verdict.reason);
+  /// Counts a new datagram from an address of `part` as demand, and returns its budget, or null if it needs none.
+  DatagramBudget* select_budget(const Arrival& arrival, Part part, BucketTime now) {
+    if (part != kUnknownAddress) {
+      if (has_free_datagram(arrival, part)) return nullptr;
+      return part == kWeakAddress ? &buffer_.weak_address_budget_ : &buffer_.strong_address_budget_;
+    }
+    const bool is_first = arrival.header.range.offset == 0;
+    if (is_first && arrival.holder)
+      return nullptr;  // The holder has charged it, and kSiteNoticeRates bound its notices.
+    FloodLimit& limit = buffer_.flood_limits_.at(is_first ? kPassedFirstFragment : kUnknownAddress);
+    limit.demand.try_take(now, compute_cost(kFloodDemandRate, 1), 2 * kFloodDemandBurst);
+    if (arrival.is_overloaded || limit.demand.get_debt(now) > kFloodDemandBurst) return &limit.budget;
+    // Admission has charged a first fragment to its own service.
+    return is_first || has_free_datagram(arrival, part) ? nullptr : &buffer_.unknown_address_budget_;
+  }
+
+  bool has_free_datagram(const Arrival& arrival, Part part) const {
     const auto source = sources_.find(arrival.pair_hash);
-    return source != sources_.end() && source->second->has_passed_first_fragment &&
+    if (source == sources_.end()) return part != kUnknownAddress;
+    return (part != kUnknownAddress || source->second->has_passed_first_fragment) &&
            source->second->datagram_count < kFreeDatagramCount;
+  }
+
+  DatagramBudget::Priority find_priority(const Arrival& arrival, Part part) const {
+    if (part != kUnknownAddress) return DatagramBudget::kFirstAttempt;
+    if (arrival.first) return get_priority(arrival.first->verdict.reason);
+    return has_free_datagram(arrival, part) ? DatagramBudget::kKnownFlow : DatagramBudget::kFirstAttempt;
   }
 
   void set_part(Datagram& datagram, Part part, Instant now) {
@@ -340,18 +363,21 @@ class FragmentBuffer::Shard {
 FragmentBuffer::FragmentBuffer(const AddressIndex& address_index, const KeyedHash& hash)
     : address_index_(address_index),
       hash_(hash),
-      datagram_budgets_{DatagramBudget(kSessionlessRates), DatagramBudget(kSessionlessRates),
-                        DatagramBudget(kSessionRates), DatagramBudget(kSessionRates)} {
+      unknown_address_budget_(kNormalRates),
+      weak_address_budget_(kNormalRates),
+      strong_address_budget_(kNormalRates),
+      flood_limits_{FloodLimit{DatagramBudget(kFloodRates)}, FloodLimit{DatagramBudget(kFloodRates)}} {
   for (auto& shard : shards_) shard = std::make_unique<Shard>(*this);
 }
 
 FragmentBuffer::~FragmentBuffer() = default;
 
 bool FragmentBuffer::add_fragment(const FragmentHeader& header, ByteView frame,
-                                  const std::optional<FirstFragment>& first, const Endpoint& next_hop, Instant now,
-                                  std::vector<FragmentGroup>& groups) {
+                                  const std::optional<FirstFragment>& first, const Endpoint& next_hop,
+                                  bool is_overloaded, Instant now, std::vector<FragmentGroup>& groups) {
   const uint64_t pair_hash = address_index_.hash_pair(header.key.source, header.key.destination);
-  return shards_.at(pair_hash % kShardCount)->add_fragment({header, pair_hash, frame, first, next_hop}, now, groups);
+  return shards_.at(pair_hash % kShardCount)
+      ->add_fragment({header, pair_hash, frame, first, next_hop, std::nullopt, is_overloaded}, now, groups);
 }
 
 void FragmentBuffer::sweep_datagrams(Instant now, uint32_t filters_in_use, std::vector<FragmentGroup>& groups) {

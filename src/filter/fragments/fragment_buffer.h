@@ -80,8 +80,9 @@ class FragmentBuffer {
 
   /// Copies `frame`, which is empty for a fragment that has been forwarded already. A first fragment needs `first`.
   /// Appends the fragments that leave the buffer to `groups`. Returns false if it refuses the fragment.
+  /// While the calling worker `is_overloaded`, addresses without a session get fewer new datagrams.
   bool add_fragment(const FragmentHeader& header, ByteView frame, const std::optional<FirstFragment>& first,
-                    const Endpoint& next_hop, Instant now, std::vector<FragmentGroup>& groups);
+                    const Endpoint& next_hop, bool is_overloaded, Instant now, std::vector<FragmentGroup>& groups);
   /// Applies the received notices and kTimeout, and queues this filter's notices. It does nothing within
   /// kSweepInterval of the previous sweep.
   void sweep_datagrams(Instant now, uint32_t filters_in_use, std::vector<FragmentGroup>& groups);
@@ -104,6 +105,12 @@ class FragmentBuffer {
   /// The parts of the buffer. A flood in one takes neither the memory nor the budgets of another.
   enum Part : uint8_t { kUnknownAddress, kPassedFirstFragment, kWeakAddress, kStrongAddress, kPartCount };
 
+  /// For a part without sessions. Its `budget` applies under an overload, or while `demand` is high.
+  struct FloodLimit {
+    DatagramBudget budget;
+    TokenBucket demand{};
+  };
+
   class Shard;
 
   class NoticeQueue {
@@ -122,7 +129,10 @@ class FragmentBuffer {
   KeyedHash hash_;
   std::array<std::unique_ptr<Shard>, kShardCount> shards_;
   std::array<TokenBucket, kPartCount> notice_budgets_{};
-  std::array<DatagramBudget, kPartCount> datagram_budgets_;
+  DatagramBudget unknown_address_budget_;
+  DatagramBudget weak_address_budget_;
+  DatagramBudget strong_address_budget_;
+  std::array<FloodLimit, kWeakAddress> flood_limits_;
   NoticeQueue inbox_;
   NoticeQueue outbox_;
   std::atomic<size_t> used_shard_count_ = 0;

@@ -1,4 +1,6 @@
 // Fragment floods, at one filter and behind a router that sends first and later fragments to different filters.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "tests/unit/filter/fragment_site.h"
@@ -158,8 +160,78 @@ TEST(WideFragmentFlood, LeavesRetransmissionsAllowedDatagramsAndMostOtherServers
   EXPECT_EQ(site.count_incomplete_datagrams(), 0);
 }
 
+/// 400 flows repeat their fragments at the game port of `server_count` servers, beside the datagrams of others.
+class RepeatedFragmentFlood : public testing::Test {
+ protected:
+  void send_flood(Duration duration) {
+    for (int step = 0; step < duration / interval; ++step, ++number_, site.advance_time(interval)) {
+      const PacketSpec flood =
+          make_udp(make_spoofed_address(number_ % 400), 1024, make_wide_server(number_ % server_count));
+      const std::vector<Bytes> fragments = build_fragments(flood, number_ / 400, 2, 64);
+      site.send_fragment(fragments[0]);
+      if (is_complete) site.send_fragment(fragments[1]);
+    }
+  }
+
+  /// Returns how many of 10 first datagrams from new addresses arrive, one every 150 ms.
+  int count_delivered_datagrams(uint32_t server_index, uint16_t port) {
+    int count = 0;
+    for (int step = 0; step < 10; ++step) {
+      send_flood(150ms);
+      const PacketSpec spec =
+          make_udp(make_spoofed_address(1'000'000 + number_), 5000, make_wide_server(server_index), port);
+      site.send_fragments(build_fragments(spec, 1));
+      count += site.count_complete_datagrams(spec.source);
+    }
+    return count;
+  }
+
+  FragmentSite site{1, R"([[protected]]
+                          prefix = '198.18.0.0/16'
+                          services = ['udp/27015', 'udp/27016']
+                          [[rule]]
+                          action = 'allow'
+                          protocol = 'udp'
+                          destination_port = 30000)"};
+  Duration interval = 25us;
+  uint32_t server_count = 4;
+  bool is_complete = false;
+
+ private:
+  uint32_t number_ = 0;
+};
+
+TEST_F(RepeatedFragmentFlood, LeavesOtherServicesServersAndAllowedDatagrams) {
+  for (const OverloadLevel level : {OverloadLevel::kNone, OverloadLevel::kModerate}) {
+    site.nodes[0].test.context.overload_level = level;
+    send_flood(1s);
+    EXPECT_EQ(count_delivered_datagrams(0, 27'016), 10);
+    EXPECT_EQ(count_delivered_datagrams(0, 30'000), 10);
+    EXPECT_EQ(count_delivered_datagrams(100, kGamePort), 10);
+  }
+}
+
+TEST_F(RepeatedFragmentFlood, IsRefusedOnlyUnderAnOverload) {
+  send_flood(1s);
+  EXPECT_EQ(site.counts[Reason::kUnrelatedFragment], 0);
+  site.nodes[0].test.context.overload_level = OverloadLevel::kModerate;
+  send_flood(900ms);
+  EXPECT_GT(site.counts[Reason::kUnrelatedFragment], 10'000);
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST_F(RepeatedFragmentFlood, OfCompleteDatagramsLeavesOtherServices) {
+  is_complete = true;
+  interval = 100us;
+  server_count = 1;
+  send_flood(1s);
+  const int delivered_count = count_delivered_datagrams(0, 27'016);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delivered_count, 10), "delivered_count");
+}
+
 TEST(CompleteDatagrams, NeedNoBudget) {
   FragmentSite site(1, kWideRules);
+  site.nodes[0].test.context.overload_level = OverloadLevel::kModerate;
   for (uint16_t number = 0; number < 50'000; ++number, site.advance_time(10us)) {
     site.send_fragments(build_fragments(make_udp(kPlayer, 5000, kServer, 30'000), number, 2, 64), number % 2 == 0);
   }
