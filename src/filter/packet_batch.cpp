@@ -122,6 +122,7 @@ void PacketBatch::read_datagrams(std::span<const ByteView> input, const KeyedHas
   has_fragments = has_fragments || (is_valid && packet.fragment != Fragment::kNone);
   if (is_valid && packet.has_ports()) {
     store_packet(index, datagram.data(), packet, table_hash, screen);
+    headers[index].protocol = packet.protocol;
     return;
   }
   has_portless_packets = true;
@@ -132,6 +133,7 @@ void PacketBatch::read_datagrams(std::span<const ByteView> input, const KeyedHas
   if (!is_valid) return;
   header.payload_offset = static_cast<uint16_t>(packet.payload - datagram.data());
   header.fragment = packet.fragment;
+  header.protocol = packet.protocol;
   addresses_[index] = {packet.source, packet.destination};
 }
 

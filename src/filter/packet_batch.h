@@ -82,6 +82,7 @@ struct alignas(16) PacketHeader {
   uint16_t kind;            ///< From rules::HeaderScreen::get_kind. Its lower byte holds the flags of TCP.
   uint16_t payload_offset;  ///< In the datagram; 0 if that is invalid.
   Fragment fragment;
+  uint8_t protocol;  ///< Set only for fragments and packets without ports.
 
   bool is_valid() const { return payload_offset != 0; }
 };

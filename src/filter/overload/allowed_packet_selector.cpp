@@ -1,11 +1,28 @@
 #include "filter/overload/allowed_packet_selector.h"
 
 #include <algorithm>
+#include <bit>
+
+#include "packet/parser.h"
 
 namespace seawall::filter {
 
 using rules::HeaderScreen;
 using rules::RuleBits;
+
+void AllowedPacketSelector::update_protocol_masks(const rules::RuleSet& rules) {
+  if (std::exchange(rule_version_, rules.get_version()) == rules.get_version()) return;
+  // The rules with a condition on the source are excluded by that address.
+  protocol_masks_.fill(rules.get_header_screen().get_other_address_bits().source);
+  for (const rules::Rule& rule : rules.get_rules()) {
+    const rules::Match& match = rule.match;
+    if (rule.action != rules::Action::kAllow || !match.source.matches_all()) continue;
+    if (match.protocols.empty()) protocol_masks_.fill(~RuleBits{0});
+    for (const auto& range : match.protocols) {
+      std::fill(protocol_masks_.begin() + range.first, protocol_masks_.begin() + range.last + 1, ~RuleBits{0});
+    }
+  }
+}
 
 [[gnu::flatten, gnu::noinline]] IndexList AllowedPacketSelector::find_candidates(const rules::RuleSet& rules) {
   const HeaderScreen& screen = rules.get_header_screen();
@@ -23,8 +40,10 @@ using rules::RuleBits;
   candidates.remove_if([&](size_t index) {
     // The screen knows nothing about the content of fragments and of packets without ports.
     const PacketHeader& header = batch_.headers[index];
-    const RuleBits content_bits = screen.screen_content(header.kind, header.payload_byte) |
-                                  -to_opaque_count(header.kind > HeaderScreen::kUdpKind);
+    const RuleBits content_bits =
+        screen.screen_content(header.kind, header.payload_byte) |
+        (-to_opaque_count(header.kind > HeaderScreen::kUdpKind) & protocol_masks_[header.protocol]) |
+        -to_opaque_count(header.fragment == Fragment::kLater);
     const RuleBits port_bits = screen.screen_ports(batch_.get_source_port(index), batch_.get_destination_port(index)) |
                                -to_opaque_count(header.fragment == Fragment::kLater);
     return (rule_bits_[index] = allow_bits & content_bits & port_bits) == 0;
@@ -46,27 +65,45 @@ using rules::RuleBits;
   return candidates;
 }
 
-uint64_t AllowedPacketSelector::find_rule_key(size_t index, const rules::RuleSet& rules) {
+[[gnu::flatten, gnu::noinline]] void AllowedPacketSelector::match_candidates(const IndexList& candidates,
+                                                                             const rules::RuleSet& rules) {
+  const HeaderScreen& screen = rules.get_header_screen();
+  const RuleBits certain_bits = screen.get_certain_allow_bits() & ~screen.get_rare_bits();
+  const auto hash_rule = [this](uint64_t rule_index) { return state_.flow_hash(rule_index) | 1; };
+  IndexList parsed_indexes;
+  PerPacket<const Packet*> packets;
+  for (const size_t index : candidates) {
+    const PacketHeader& header = batch_.headers[index];
+    rule_keys_[index] = 0;
+    if (!header.is_valid() || header.fragment == Fragment::kLater) continue;
+    if (const RuleBits bits = rule_bits_[index] & certain_bits; bits != 0 && header.kind <= HeaderScreen::kUdpKind) {
+      rule_keys_[index] = hash_rule(screen.get_rule_index(std::countr_zero(bits)));
+    } else if (Packet& packet = packets_[parsed_indexes.size()];
+               parse_datagram(batch_.datagrams[index], packet) == ParseResult::kOk) {
+      packets[parsed_indexes.size()] = &packet;
+      parsed_indexes.append(index);
+    }
+  }
+  PerPacket<rules::Screening> screenings;
+  rules.screen_for_rules({packets.data(), parsed_indexes.size()}, screenings.data());
+  for (size_t position = 0; position < parsed_indexes.size(); ++position) {
+    rules.visit_rules(packets_[position], screenings[position], [&](uint32_t rule_index) {
+      const rules::Action action = rules.get_rules()[rule_index].action;
+      if (action == rules::Action::kAllow) rule_keys_[parsed_indexes[position]] = hash_rule(rule_index);
+      return action == rules::Action::kAllow || action == rules::Action::kDeny;
+    });
+  }
+}
+
+uint64_t AllowedPacketSelector::find_rule_key(size_t index) {
   const PacketHeader& header = batch_.headers[index];
-  if (!header.is_valid()) return 0;
+  const uint64_t rule_key = rule_keys_[index];
+  if (!header.is_valid() || header.fragment == Fragment::kNone) return rule_key;
   const auto [source, destination] = batch_.get_addresses(index);
-  const uint64_t pair_hash =
-      header.fragment == Fragment::kNone ? 0 : state_.address_index.hash_pair(source, destination);
+  const uint64_t pair_hash = state_.address_index.hash_pair(source, destination);
   FragmentPair& pair = fragment_pairs_[pair_hash % fragment_pairs_.size()];
   if (header.fragment == Fragment::kLater) return pair.pair_hash == pair_hash ? pair.rule_key : 0;
-
-  const HeaderScreen::AddressBits address_bits = rules.get_header_screen().get_other_address_bits();
-  const rules::Matcher& matcher = rules.get_other_rules();
-  RuleBits bits = rule_bits_[index];
-  // The rows tell the addresses of an allow rule from those that only other rules list.
-  const uint64_t destination_row =
-      (bits & address_bits.destination) != 0 ? matcher.get_destinations().find(destination) : 0;
-  if (destination_row == 0) bits &= ~address_bits.destination;
-  const uint32_t source_row = (bits & address_bits.source) != 0 ? matcher.get_sources().find(source) : 0;
-  if (source_row == 0) bits &= ~address_bits.source;
-  if (bits == 0) return 0;
-  const uint64_t rule_key = state_.flow_hash(bits, destination_row << 32 | source_row) | 1;
-  if (header.fragment == Fragment::kFirst) pair = {pair_hash, rule_key};
+  if (rule_key != 0) pair = {pair_hash, rule_key};
   return rule_key;
 }
 
@@ -92,8 +129,10 @@ void AllowedPacketSelector::halve_counts(Instant now) {
 
 [[gnu::flatten]] IndexList AllowedPacketSelector::select_packets(const BatchContext& context) {
   const bool has_allow_rules = context.rules->get_header_screen().get_allow_bits() != 0;
+  update_protocol_masks(*context.rules);
   IndexList selected = has_allow_rules ? find_candidates(*context.rules) : IndexList();
   if (selected.empty()) return selected;
+  match_candidates(selected, *context.rules);
   const bool is_limited = context.overload_level >= OverloadLevel::kCritical;
   if (is_limited) {
     halve_counts(context.now);
@@ -101,7 +140,7 @@ void AllowedPacketSelector::halve_counts(Instant now) {
   }
   PerPacket<bool> is_selected{};
   selected.remove_if([&](size_t index) {
-    const uint64_t rule_key = find_rule_key(index, *context.rules);
+    const uint64_t rule_key = find_rule_key(index);
     is_selected[index] = rule_key != 0 && (!is_limited || select_fairly(index, rule_key));
     return !is_selected[index];
   });

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "filter/overload/fair_selector.h"
 #include "filter/packet_batch.h"
@@ -9,7 +10,7 @@
 
 namespace seawall::filter {
 
-/// The first stage of the LoadShedder. It selects the misses that an allow rule may match, so that no other flood
+/// The first stage of the LoadShedder. It selects the misses that an allow rule matches, so that no other flood
 /// causes them to be shed.
 ///
 /// From OverloadLevel::kCritical on, a flood that the rule matches would cost sessions their packets. The selection is
@@ -33,16 +34,24 @@ class AllowedPacketSelector {
     uint64_t rule_key = 0;
   };
 
+  void update_protocol_masks(const rules::RuleSet& rules);
   /// Sets `rule_bits_`, and returns the misses that neither their headers nor the bitmaps of addresses exclude.
   IndexList find_candidates(const rules::RuleSet& rules);
-  /// Returns a value that is equal for packets that may match the same allow rules, or 0 if the packet matches none.
-  uint64_t find_rule_key(size_t index, const rules::RuleSet& rules);
+  /// Sets `rule_keys_` of the `candidates` that are no later fragments.
+  void match_candidates(const IndexList& candidates, const rules::RuleSet& rules);
+  /// Returns the packet's element of `rule_keys_`, or for a later fragment that of its address pair's first one.
+  uint64_t find_rule_key(size_t index);
   void halve_counts(Instant now);
   bool select_fairly(size_t index, uint64_t rule_key);
 
   const SharedState& state_;
   PacketBatch& batch_;
   PerPacket<rules::RuleBits> rule_bits_{};  ///< The allow rules that each miss may match.
+  PerPacket<uint64_t> rule_keys_{};         ///< A hash of the allow rule that each candidate matches, or 0.
+  PerPacket<Packet> packets_{};
+  /// For each protocol, a superset of the allow rules that accept it, under `rule_version_`.
+  std::array<rules::RuleBits, 256> protocol_masks_{};
+  std::optional<uint64_t> rule_version_;
   FairSelector selector_{state_.flow_hash(8), kCountMax};
   // Both halve twice per second.
   Counts rule_counts_{};

@@ -79,6 +79,7 @@ HeaderScreen::RulesByBit HeaderScreen::assign_bits(const Spec& spec) {
       rules[position].push_back(&rule);
       rule_indexes_[position] = static_cast<uint16_t>(index);
       if (!is_certain_match(rule.match)) continue;
+      if (rule.action == Action::kAllow) certain_allow_bits_ |= RuleBits{1} << position;
       if (rule.action == Action::kDeny) certain_denials_ |= RuleBits{1} << position;
       if (rule.action == Action::kRateLimit && rule.rate_limit && rule.rate_limit->scope == RateScope::kSource) {
         certain_source_limits_ |= RuleBits{1} << position;

@@ -67,10 +67,12 @@ class HeaderScreen {
   RuleBits get_certain_denials() const { return certain_denials_; }
   /// The same for the rate_limit rules whose rate is per source.
   RuleBits get_certain_source_limits() const { return certain_source_limits_; }
-  /// Returns the index of the rule at a bit of one of those two.
+  /// Returns the index of the rule at a bit that stands for a single rule.
   uint16_t get_rule_index(size_t position) const { return rule_indexes_[position]; }
   /// Returns the bits that stand for at least one allow rule.
   RuleBits get_allow_bits() const { return allow_bits_; }
+  /// Returns the allow rules that match whenever the screening does not exclude them.
+  RuleBits get_certain_allow_bits() const { return certain_allow_bits_; }
 
   AddressBits get_block_address_bits() const { return block_address_bits_; }
   AddressBits get_other_address_bits() const { return other_address_bits_; }
@@ -120,6 +122,7 @@ class HeaderScreen {
   RuleBits certain_denials_ = 0;
   RuleBits certain_source_limits_ = 0;
   RuleBits allow_bits_ = 0;
+  RuleBits certain_allow_bits_ = 0;
   RuleBits rare_bits_ = 0;
   AddressBits block_address_bits_;
   AddressBits other_address_bits_;

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <functional>
 #include <set>
 
@@ -43,9 +45,11 @@ TEST(OverloadDetector, FollowsTheUtilizationAtAHighRate) {
 
 TEST(OverloadDetector, IgnoresTheOldPacketsOfAStallAtALowRate) {
   OverloadDetector detector;
-  for (int stall = 0; stall < 100; ++stall) {
-    for (Duration age = 1500ms; age >= 0ms; age -= 2ms) {
-      ASSERT_EQ(detector.update_level(kStart, age, 64), OverloadLevel::kNone);
+  Instant now = kStart;
+  for (int stall = 0; stall < 100; ++stall, now += 1500ms) {
+    for (Duration age = 1500ms; age >= 0ms; age -= 2ms, now += 200us) {
+      ASSERT_EQ(detector.update_level(now, age, 64), OverloadLevel::kNone);
+      ASSERT_EQ(detector.get_expected_wait(), age);
     }
   }
 }
@@ -399,6 +403,54 @@ TEST_F(OverloadTest, ShedsNoPacketThatARuleAllowsForItsDestination) {
     EXPECT_GT(send_flood(1ms)[Reason::kOverload], 1900);
     ASSERT_EQ(get_reason(make_udp(kPlayer, port, kServer, 22)), Reason::kAllowRule);
   }
+}
+
+TEST_F(OverloadTest, ShedsAFloodThatOnlyResemblesAllowedPackets) {
+  const Bytes allowed_payload{0xff, 0xff, 'i'};
+  const Bytes other_payload{0xff, 0xff, 'T'};
+  const Bytes long_payload(40, 'x');
+  const auto make_packet = [](const Bytes& payload) {
+    PacketSpec spec = make_udp(kPlayer, 5000);
+    spec.payload = payload;
+    return spec;
+  };
+  const PacketSpec gre{.source = kPlayer, .destination = kServer, .protocol = 47};
+  const PacketSpec esp{.source = kPlayer, .destination = kServer, .protocol = 50};
+  PacketSpec first_fragment = make_packet(long_payload);
+  first_fragment.has_more_fragments = true;
+  for (const auto& [condition, allowed, flood] : std::to_array<std::tuple<std::string, PacketSpec, PacketSpec>>({
+           {"protocol = 'gre'", gre, esp},
+           {"protocol = 'gre'", gre, first_fragment},
+           {"protocol = 'udp'\nlength = '60-100'", make_packet(long_payload), make_packet(other_payload)},
+           {"protocol = 'udp'\npayload = 'ff ff 69'", make_packet(allowed_payload), make_packet(other_payload)},
+       })) {
+    SCOPED_TRACE(condition);
+    push_rules("[[rule]]\naction = 'allow'\n" + condition);
+    const auto make_flood = [&flood](uint32_t number) {
+      PacketSpec spec = flood;
+      spec.source = make_spoofed_address(number);
+      return spec;
+    };
+    for (const OverloadLevel level : kLevels) {
+      context.overload_level = level;
+      EXPECT_GT(send_flood(50ms, make_flood)[Reason::kOverload], 85'000);
+      for (int count = 0; count < 10; ++count) EXPECT_EQ(get_reason(allowed), Reason::kAllowRule);
+    }
+  }
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST_F(OverloadTest, ShedsNoLaterFragmentOfAnAllowedSourceBeforeItsFirstOne) {
+  push_rules("[[rule]]\naction = 'allow'\nsource = '98.0.0.1'");
+  const auto make_fragment = [](const Address& source) {
+    return PacketSpec{.source = source, .destination = kServer, .fragment_offset = 1480};
+  };
+  int shed_count = 0;
+  for (int count = 0; count < 20; ++count) {
+    send_flood(2ms, [&](uint32_t number) { return make_fragment(make_spoofed_address(number)); });
+    shed_count += get_reason(make_fragment(parse_address("98.0.0.1"))) == Reason::kOverload ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shed_count, 0), "shed_count");
 }
 
 TEST_F(OverloadTest, AdmitsUnknownClientsOfTheFloodedServiceByTheirRetries) {
