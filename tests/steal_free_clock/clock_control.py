@@ -8,8 +8,9 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from noisy_host_failures import is_expected_failure
 from quiet_gate import QuietGate
-from steal_time import StealMonitor, read_steal_seconds
+from steal_time import StealMonitor, read_kernel_seconds, read_steal_seconds
 
 CLOCK_VARIABLE = "SEAWALL_STEAL_FREE_CLOCK"
 PROGRAM = Path(__file__).parents[2] / os.environ.get("SEAWALL_BUILD_DIRECTORY", "build") / "with-steal-free-clock"
@@ -42,7 +43,7 @@ class ClockPlugin:
         self.clock = Clock(os.environ[CLOCK_VARIABLE]) if CLOCK_VARIABLE in os.environ else None
         self.gate = QuietGate()
         self.module_path: Path | None = None
-        self.start_lag_seconds = self.start_steal_seconds = 0.0
+        self.start_lag_seconds = self.start_steal_seconds = self.start_kernel_seconds = 0.0
         self.timings: dict[str, dict[str, Any]] = {}
 
     @pytest.hookimpl(tryfirst=True)
@@ -59,12 +60,17 @@ class ClockPlugin:
             self.start_lag_seconds = self.clock.get_lag_seconds()
         self.module_path = item.path
         self.start_steal_seconds = read_steal_seconds()
+        self.start_kernel_seconds = read_kernel_seconds()
 
     @pytest.hookimpl(hookwrapper=True, trylast=True)
     def pytest_runtest_call(self, item: pytest.Item) -> Generator[None, Any, None]:
-        """Expects a `kernel_clock` test to fail after a stall. The same test on the steal-free clock has no excuse."""
+        """Expects a `kernel_clock` test to fail after a stall, and those of noisy_host_failures.py after many."""
         if item.get_closest_marker("kernel_clock") is None:
-            yield
+            has_failed = (yield).excinfo is not None
+            core_seconds = (read_kernel_seconds() - self.start_kernel_seconds) * len(os.sched_getaffinity(0))
+            steal_fraction = (read_steal_seconds() - self.start_steal_seconds) / core_seconds
+            if has_failed and is_expected_failure(item.nodeid, steal_fraction):
+                item.add_marker(pytest.mark.xfail(reason=f"the host took {steal_fraction:.0%} of the cores"))
             return
         with StealMonitor() as monitor:
             has_failed = (yield).excinfo is not None

@@ -9,13 +9,9 @@ import subprocess
 import sys
 import time
 
-from steal_time import read_steal_seconds
+from steal_time import read_kernel_seconds, read_steal_seconds
 
 SYS_BPF, BPF_PROG_LOAD, BPF_PROG_TYPE_SOCKET_FILTER, SO_ATTACH_BPF = 321, 5, 1, 50
-
-
-def read_kernel_seconds() -> float:
-    return time.clock_gettime(time.CLOCK_MONOTONIC_RAW)  # The steal-free clock does not replace this one.
 
 
 def occupy_cpu(cpu: int, seconds: float, priority: int = 99) -> None:

@@ -3,6 +3,7 @@
 import itertools
 import os
 import threading
+import time
 from pathlib import Path
 
 SAMPLE_SECONDS = 0.1
@@ -11,6 +12,10 @@ STALL_SECONDS_MIN = 0.04
 # The lab must reach 95% of its rates in each such period.
 RATE_PERIOD_SAMPLE_COUNT = 50
 STEAL_FRACTION_MAX = 0.05
+
+
+def read_kernel_seconds() -> float:
+    return time.clock_gettime(time.CLOCK_MONOTONIC_RAW)  # The steal-free clock does not replace this one.
 
 
 def read_steal_seconds_by_core() -> list[float]:
