@@ -15,3 +15,13 @@ Every run failed: `player-heavy` allows a p99 delay of 1 ms.
 
 **Lead.** In all four runs with late sessions, the first was 43.1 to 44.4 s after the start, although the two scenarios' ramps have different rates.
 So the trigger is probably a timer, not the load. It was not traced.
+
+## Commit b1d23ac, on a quiet host
+
+Every run passed, with under 1 CPU-second stolen, or 14 in `novagrid`.
+
+| Scenario, seeds | f719d86 | b1d23ac |
+|---|---|---|
+| `flood-heavy`, 8201 to 8203, alternating: million packets per filter CPU-second | 4.30, 4.72, 4.39 | 4.81, 4.72, 4.44 |
+| `novagrid`, 8204 | | 2.64; delay p99 0.85 ms |
+| `rolling-upgrade` from f719d86 and back, 8204 | | No packet lost |

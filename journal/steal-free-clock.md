@@ -36,5 +36,8 @@ Now the other cores just run on. That run also showed that a host which wakes a 
 so twice the steal time counts if the core had no busy ticks. Without that cap, a model tester hid a softirq on an idle core, which has no ticks. Because steal time rises with the suite's own load then, workers also wait for a quiet
 interval before a test.
 
+**It does not suffice.** The next full run, at 6% steal time on average, excluded 283 s and still failed ten tests in which the host took about 7% or more.
+Stalls of up to 75 ms remained visible; their cause was not traced. Those tests are listed in `noisy_host_failures.py`.
+
 **Not covered.** A host that is merely slow; the CPU time that the other cores gain during a stall; and a core that waits for a
 lock which another worker's stolen core holds.

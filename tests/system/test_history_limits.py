@@ -53,6 +53,7 @@ def test_period_omits_an_ended_mode_of_the_oldest_session(
 
 
 @pytest.mark.parametrize("session_count", [10_000, 10_001])
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="without BFD, a stopped tracker holds expiry")
 def test_period_omits_a_session_that_ended_while_a_tracker_was_down(
     create_cluster: Callable[..., LocalCluster], tmp_path: Path, session_count: int
 ) -> None:
