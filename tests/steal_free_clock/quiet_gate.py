@@ -6,7 +6,7 @@ from pathlib import Path
 
 STEAL_FRACTION_MAX = 0.04
 SAMPLE_SECONDS = 2
-WAIT_SECONDS_MAX = 900  # For all tests of one worker.
+WAIT_SECONDS_MAX = 2400  # For all tests of one worker.
 
 
 def read_machine_ticks() -> tuple[int, int]:
