@@ -53,14 +53,13 @@ def test_period_omits_an_ended_mode_of_the_oldest_session(
 
 
 @pytest.mark.parametrize("session_count", [10_000, 10_001])
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="without BFD, a stopped tracker holds expiry")
 def test_period_omits_a_session_that_ended_while_a_tracker_was_down(
-    create_cluster: Callable[..., LocalCluster], tmp_path: Path, session_count: int
+    create_cluster: Callable[..., LocalCluster], connect_router, tmp_path: Path, session_count: int
 ) -> None:
     cluster = create_cluster("--filters", 2)
     rules = 'version = 1\ntimeouts.udp = "4s"\nprotected = [{ prefix = "198.51.100.0/24", services = "udp/*" }]\n'
     (cluster.directory / "rules.toml").write_text(rules)
-    cluster.start()
+    connect_router(cluster.start())  # Without BFD, a stopped tracker holds expiry.
     mirror_flows(cluster, [(CLIENT, 1000)], [b"first", b"second"])
     wait_until_recorded(cluster, f"{CLIENT}:1000")
     with stop_tracker(cluster):

@@ -17,17 +17,19 @@ def import_rows(cluster: LocalCluster, *rows: str) -> None:
     cluster.run("sessions", "import", path)
 
 
-def start_with_short_timeout(create_cluster: Callable[..., LocalCluster]) -> LocalCluster:
+def start_with_short_timeout(create_cluster: Callable[..., LocalCluster], connect_router) -> LocalCluster:
     cluster = create_cluster("--filters", 2)
     rules = 'version = 1\ntimeouts.short = "4s"\n'
     rules += 'protected = [{ prefix = "198.51.100.0/24", services = "udp/*@short" }]\n'
     (cluster.directory / "rules.toml").write_text(rules)
-    return cluster.start()
+    connect_router(cluster.start())  # Without BFD, a stopped tracker holds expiry.
+    return cluster
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="without BFD, a stopped tracker holds expiry")
-def test_tuple_query_does_not_end_the_limit_of_a_live_session(create_cluster: Callable[..., LocalCluster]) -> None:
-    cluster = start_with_short_timeout(create_cluster)
+def test_tuple_query_does_not_end_the_limit_of_a_live_session(
+    create_cluster: Callable[..., LocalCluster], connect_router
+) -> None:
+    cluster = start_with_short_timeout(create_cluster, connect_router)
     import_rows(
         cluster,
         f"udp,{CLIENT},1000,198.51.100.7,1000,weak,long",
@@ -62,11 +64,10 @@ def test_limit_does_not_start_with_an_earlier_session_that_has_no_cap(cluster: L
 
 
 @pytest.mark.parametrize("reuses_tuples", [False, True])
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="without BFD, a stopped tracker holds expiry")
 def test_a_returning_tracker_adds_no_second_timeout(
-    create_cluster: Callable[..., LocalCluster], reuses_tuples: bool
+    create_cluster: Callable[..., LocalCluster], connect_router, reuses_tuples: bool
 ) -> None:
-    cluster = start_with_short_timeout(create_cluster)
+    cluster = start_with_short_timeout(create_cluster, connect_router)
     ports = range(1000, 1030 if reuses_tuples else 1040)  # A query lists at most 100 sessions.
 
     def count_timeouts(name: str) -> int:
