@@ -135,7 +135,7 @@ bool UpgradePlan::is_finished() const { return std::ranges::none_of(steps, &Upgr
 
 UpgradePlan make_upgrade_plan(NodeStatuses nodes, const std::string& binary, const std::string& restart_command) {
   std::ranges::stable_sort(nodes, {}, [](const NodeStatus& node) {
-    return std::tuple{node.role == Role::kTracker, node.is_primary, node.site};
+    return std::tuple{node.role == Role::kTracker, node.is_primary, !node.is_voter, node.site};
   });
   const std::string build = binary.empty() ? "" : compute_build_id(binary);
   UpgradePlan plan{.restart_command = restart_command};

@@ -51,7 +51,8 @@ struct UpgradePlan {
   bool is_finished() const;
 };
 
-/// Orders the nodes of a cluster status: filters, then trackers, and the primary last, so that it hands over only once.
+/// Orders the nodes of a cluster status: filters, voters, other trackers, and the primary last. The first upgraded
+/// voter takes over, so the new release decides expiry while the other trackers restart.
 UpgradePlan make_upgrade_plan(NodeStatuses nodes, const std::string& binary, const std::string& restart_command);
 
 /// Returns every node that `upgrade` has touched to its previous build, the most recent one first.

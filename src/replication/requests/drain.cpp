@@ -1,5 +1,6 @@
 #include "replication/requests/drain.h"
 
+#include "replication/core/fixed_mirrors.h"
 #include "replication/requests/roster_changes.h"
 
 namespace seawall::replication {
@@ -111,7 +112,15 @@ void Drain::advance_drain(Instant flush_point) {
     complete_all(starting_, {});
   }
   if (finish_time_ == kNever) return;
-  if (flush_point >= finish_time_ && !std::exchange(local_.report.requests_leave, true)) outbox_.request_poll();
+  if (flush_point >= finish_time_ && !local_.report.requests_leave) {
+    // Every release starts a hold for a lost member, so the process exits as a member.
+    if (has_earlier_release(peers_, primary) &&
+        find_trackers_without_failover(peers_, local_.routing).test(peers_.get_local_id())) {
+      return complete_all(finishing_, {});
+    }
+    local_.report.requests_leave = true;
+    outbox_.request_poll();
+  }
   if (view_.find_leader()) leader_time_ = clock_.get_now();
   if (!store_.was_verified() || (local_.report.requests_leave && !local_.is_member())) {
     complete_all(finishing_, {});

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "replication/core/fixed_mirrors.h"
 #include "replication/sessions/refresh_admission.h"
 
 namespace seawall::replication {
@@ -17,6 +18,7 @@ Observer::Observer(Core& core)
       clock_(core.clock),
       store_(core.store),
       peers_(core.peers),
+      view_(core.view),
       local_(core.local),
       outbox_(core.outbox),
       submitter_(core, kMemberLease) {}
@@ -59,13 +61,25 @@ void Observer::collect_refreshes(Instant ready_since) {
   ObserverReport& report = local_.report;
   report.was_ready_throughout = ready_since < tick_time_ - kRouterReactionTime;
   if (!report.progress && clock_.poll_timer(progress_due, {}) && flush_point >= progress_due) {
-    report.progress = tick_;
-    outbox_.request_poll();
+    if (must_await_tracker()) {
+      ++report.flush_count;
+    } else {
+      report.progress = tick_;
+      outbox_.request_poll();
+    }
   }
   // The whole cluster's tick now waits for this node's workers and submissions, which may not wake it.
   if (!report.progress && clock_.get_now() >= progress_due && clock_.is_recent(progress_due, kPollInterval)) {
     clock_.wake_at(clock_.get_now() + kBatchIntervalMin);
   }
+}
+
+bool Observer::must_await_tracker() const {
+  if (!has_earlier_release(peers_, view_.find_primary())) return false;
+  const NodeSet trackers = find_trackers_without_failover(peers_, local_.routing);
+  return std::ranges::any_of(peers_.get_roster().nodes, [&](const RosterEntry& node) {
+    return trackers.test(node.id) && store_.get_state().members.at(node.id).incarnation == 0;
+  });
 }
 
 /// The cluster may have expired the previous process's extra sessions since the checkpoint. They are checked against

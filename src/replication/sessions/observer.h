@@ -31,6 +31,9 @@ class Observer {
   void forget_outdated_hits();
   /// Removes the dirty entries of `timeout_classes` that have expired and had no marked hit within their timeout.
   void remove_idle_entries(std::bitset<kTimeoutClassCount> timeout_classes);
+  /// A member does not rely on a primary of an earlier release to hold expiry for a tracker that is down, and stops the
+  /// ticks instead.
+  [[nodiscard]] bool must_await_tracker() const;
   void check_completed(Instant progress_due);
   [[nodiscard]] Duration choose_collect_interval() const;
   void collect_dirty(Instant progress_due);
@@ -42,6 +45,7 @@ class Observer {
   Clock& clock_;
   Store& store_;
   const PeerTable& peers_;
+  const ViewState& view_;
   LocalState& local_;
   Outbox& outbox_;
   Submitter submitter_;

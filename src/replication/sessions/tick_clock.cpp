@@ -43,6 +43,7 @@ void TickClock::decide(std::vector<Record>& records, Instant pressure_time) {
   }
   if (records.size() != record_count || !has_member || !is_complete) return;
   update_capacity(records);
+  if (!has_appended_tick_) has_unconfirmed_leave_ |= may_have_missed_leave();
   const bool restarts_hold = std::exchange(has_unconfirmed_leave_, false) || must_restart_hold();
   ExpiryClock next = choose_next_clock(restarts_hold);
   if (peers_.get_sites().has_several_sites()) {
@@ -265,6 +266,14 @@ bool TickClock::has_confirmed_withdrawal(NodeId leaving_node) const {
       ready_routers |= peers_.get_peer(node.id).summary.routing.value_or(Routing{}).ready_routers;
   }
   return have_packets_moved(NodeSet().set(leaving_node), role_nodes, ready_routers);
+}
+
+bool TickClock::may_have_missed_leave() const {
+  const auto is_earlier = [this](NodeId voter) { return has_earlier_release(peers_, voter); };
+  return std::ranges::any_of(peers_.get_voters(), is_earlier) &&
+         std::ranges::any_of(store_.get_state().roster.nodes, [this](const RosterEntry& node) {
+           return node.kind != NodeKind::kFilter && !has_confirmed_withdrawal(node.id);
+         });
 }
 
 bool TickClock::may_site_use_missing_node(const NodeSet& site) const {

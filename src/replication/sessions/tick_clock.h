@@ -74,6 +74,8 @@ class TickClock {
   [[nodiscard]] bool have_packets_moved(const NodeSet& missing_nodes, const NodeSet& role_nodes,
                                         RouterSet ready_routers) const;
   [[nodiscard]] bool has_confirmed_withdrawal(NodeId leaving_node) const;
+  /// Returns true if the previous primary may have been of an earlier release, and a tracker's restart needs a hold.
+  [[nodiscard]] bool may_have_missed_leave() const;
   [[nodiscard]] bool may_site_use_missing_node(const NodeSet& site) const;
   /// Returns true if a router may not yet have noticed the loss of one of `nodes`.
   [[nodiscard]] bool may_use_lost_process(const NodeSet& nodes) const;

@@ -147,6 +147,57 @@ TEST_F(FixedMirrorTest, RouterThatOnlyFiltersListHoldsExpiryForAStoppedTracker) 
   EXPECT_FALSE(wait_for_expiry(2 * kExpiryBound));
 }
 
+class EarlierPrimaryTest : public FixedMirrorTest {
+ protected:
+  EarlierPrimaryTest() {
+    for (const NodeId voter : {0, 1, 2}) cluster.get_node(voter).has_wire_version_2 = true;
+    cluster.run_for(100ms);
+  }
+
+  Tick get_tick() { return cluster.get_node(4).table.get_clock().tick; }
+  bool wait_for_tick(Duration timeout) {
+    return cluster.run_until([this, tick = get_tick()] { return get_tick() != tick; }, timeout);
+  }
+};
+
+TEST_F(EarlierPrimaryTest, MembersStopTheTicksWhileATrackerOfAStaticMirrorIsDown) {
+  end_tracker_bfd();
+  cluster.kill_node(kTracker);
+  cluster.run_for(5s);
+  EXPECT_FALSE(wait_for_tick(kExpiryBound));
+  EXPECT_TRUE(cluster.are_all_ready());
+  EXPECT_EQ(cluster.insert_sessions(5, ProofLevel::kWeak), 5);
+  cluster.start_node(kTracker);
+  EXPECT_TRUE(wait_for_tick(2s));
+}
+
+TEST_F(EarlierPrimaryTest, MembersStopNoTickForATrackerWhoseMirrorHasMoved) {
+  stop_node(kTracker);
+  EXPECT_TRUE(wait_for_expiry(kExpiryBound));
+}
+
+TEST_F(EarlierPrimaryTest, TrackerWithATapExitsAsAMemberAndStartsAHold) {
+  connect_tap();
+  stop_node(kTracker);
+  cluster.start_node(kTracker);
+  EXPECT_TRUE(cluster.run_until([this] { return is_expiry_held(); }, 1s));
+}
+
+TEST_F(EarlierPrimaryTest, UpgradedVoterTakesOverAndStartsAHoldForATap) {
+  const NodeId voter = (cluster.get_primary() + 1) % 3;
+  cluster.get_node(voter).routing.fixed_mirror_trackers = NodeSet().set(voter);
+  cluster.get_node(voter).has_wire_version_2 = false;
+  EXPECT_TRUE(cluster.run_until([this] { return is_expiry_held(); }, 1s));
+  EXPECT_EQ(cluster.get_primary(), voter);
+}
+
+TEST_F(EarlierPrimaryTest, UpgradedVoterStartsNoHoldIfEveryMirrorMoves) {
+  const NodeId voter = (cluster.get_primary() + 1) % 3;
+  cluster.get_node(voter).has_wire_version_2 = false;
+  EXPECT_FALSE(cluster.run_until([this] { return is_expiry_held(); }, 2s));
+  EXPECT_EQ(cluster.get_primary(), voter);
+}
+
 /// Two sites have a voter, two filters and a router each. The third location has only voter 2.
 TEST(RouterlessVoterTest, ItsDeathHoldsExpiryOnlyOnceEvenIfThePrimaryNeverHeardIt) {
   TestCluster cluster{3, 4};

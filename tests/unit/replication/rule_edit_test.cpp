@@ -249,22 +249,19 @@ TEST(MixedReleases, FilterForgetsTheReleaseOfAFilterThatItNoLongerHears) {
   EXPECT_EQ(cluster.get_node(3).get_status().cluster_wire_version, kWireFormatVersion);
 }
 
-TEST(MixedReleases, VoterThatCannotLoadTheActiveRulesDoesNotStayPrimary) {
+TEST(MixedReleases, VoterOfAnEarlierReleaseDoesNotStayPrimary) {
   for (const size_t old_voter_count : {1, 2}) {
-    for (const uint8_t wire_version_min : {2, 3}) {
-      TestCluster cluster(3, 2);
-      cluster.limits.wire_version_min = wire_version_min;
-      cluster.start_all();
-      const NodeId primary = cluster.get_primary();
-      for (size_t index = 0; index < old_voter_count; ++index)
-        cluster.get_node((primary + index) % 3).has_wire_version_2 = true;
-      cluster.run_for(2s);
-      const Status status = cluster.get_node(3).get_status();
-      EXPECT_EQ(status.primary_wire_version, wire_version_min == 2 ? 2 : kWireFormatVersion);
-      EXPECT_EQ(cluster.insert_sessions(5, ProofLevel::kStrong), 5);
-      cluster.run_for(3s);
-      EXPECT_EQ(cluster.get_node(3).get_status().fence, status.fence);
-    }
+    TestCluster cluster(3, 2);
+    cluster.start_all();
+    const NodeId primary = cluster.get_primary();
+    for (size_t index = 0; index < old_voter_count; ++index)
+      cluster.get_node((primary + index) % 3).has_wire_version_2 = true;
+    cluster.run_for(2s);
+    const Status status = cluster.get_node(3).get_status();
+    EXPECT_EQ(status.primary_wire_version, kWireFormatVersion);
+    EXPECT_EQ(cluster.insert_sessions(5, ProofLevel::kStrong), 5);
+    cluster.run_for(3s);
+    EXPECT_EQ(cluster.get_node(3).get_status().fence, status.fence);
   }
 }
 
