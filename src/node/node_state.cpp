@@ -90,7 +90,9 @@ void NodeState::commit_memory() {
 }
 
 void NodeState::on_changes(ByteView added, ByteView removed) {
-  for (const uint8_t* position = added.data(); position != added.data() + added.size();) {
+  // The counters' readers start with the first rule set, and so need none of the table that a starting node loads.
+  const ByteView joined = get_rules() != nullptr ? added : ByteView();
+  for (const uint8_t* position = joined.data(); position != joined.data() + joined.size();) {
     const SessionEntry entry = read_packed_entry(position).unpack({});
     join_counter_.all.record_session(entry.key);
     if (entry.value.proof == ProofLevel::kStrong) join_counter_.strong.record_session(entry.key);
