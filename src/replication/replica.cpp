@@ -36,6 +36,17 @@ bool Replica::restore_record(ByteView record) {
 
 void Replica::mark_image_unread() { parts_->core.local.has_unread_image = true; }
 
+void Replica::defer_image() {
+  SEAWALL_ASSERT(!parts_->is_started);
+  parts_->core.local.image_deferral = ImageDeferral::kProtected;
+}
+
+bool Replica::take_image_request() {
+  if (!parts_->deferred_image.take_read_request()) return false;
+  parts_->is_started = false;
+  return true;
+}
+
 bool Replica::restore_checkpoint(ByteView checkpoint, const ParallelRunner& run_parallel) {
   SEAWALL_ASSERT(!parts_->is_started);
   try {

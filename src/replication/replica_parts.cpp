@@ -46,7 +46,11 @@ void Replica::Parts::receive(NodeId source, ByteView encoded) {
 }
 
 void Replica::Parts::dispatch(NodeId source, const Message& message, ByteView encoded) {
-  if (!core.peers.is_listed(source)) return roster_discovery.handle_unlisted_message(source, message);
+  if (!core.peers.is_listed(source)) {
+    // Only the image shows whether that node's roster is newer.
+    if (core.local.image_deferral == ImageDeferral::kNone) roster_discovery.handle_unlisted_message(source, message);
+    return;
+  }
   const bool extends_log = std::holds_alternative<Batch>(message) || std::holds_alternative<Prepare>(message);
   if (extends_log && core.local.lacks_capacity()) return;
   const auto as_primary = [this](const auto& action) {
@@ -111,6 +115,7 @@ void Replica::Parts::advance_protocols() {
   stream_server.send_streams();  // What has just arrived travels on before any background work.
   scanner.scan_table(primary && primary->has_backlog());
   snapshot_loader.request_snapshot_parts();
+  deferred_image.update_deferral();
   core.view.update_roster();
   roster_discovery.update_unlisted_nodes();
   view_change_responder.update_intact_state();

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "replication/catch_up/checkpoint.h"
+#include "replication/catch_up/deferred_image.h"
 #include "replication/catch_up/disk_image.h"
 #include "replication/catch_up/extra_session_exchange.h"
 #include "replication/catch_up/poller.h"
@@ -40,6 +41,7 @@ struct Replica::Parts {
   StreamServer stream_server{core};
   SnapshotDonor snapshot_donor{core};
   SnapshotLoader snapshot_loader{core};
+  DeferredImage deferred_image{core, snapshot_loader};
   ExtraSessionExchange extra_sessions{core};
   Subscriber subscriber{core, snapshot_loader};
   Poller poller{core, stream_server, subscriber};

@@ -38,6 +38,7 @@ Scenario make_campaign_scenario(const CampaignOptions& options, uint64_t seed) {
   if (options.is_extended && !options.has_sites) {
     scenario = extend_scenario(scenario, /*may_replace_faults=*/options.pattern.empty());
   }
+  scenario.defers_images = options.defers_images;
   scenario.forwards_queries = (options.is_extended || options.has_sites) && seed % 2 == 1;
   if (const uint64_t index = seed % kVariantPeriod; options.has_variants && !options.has_sites && index < kVariantCount)
     return apply_variant(scenario, static_cast<Variant>(index));

@@ -25,6 +25,8 @@ struct CampaignOptions {
   bool has_sites = false;
   /// Some seeds get a Variant. It does not apply with sites.
   bool has_variants = false;
+  /// See Scenario::defers_images.
+  bool defers_images = false;
 };
 
 struct CampaignResult {

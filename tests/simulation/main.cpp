@@ -47,6 +47,7 @@ int run_command_line(int argument_count, char** arguments) {
   app.add_flag("--stop-at-violation", campaign.stops_at_violation, "Start no more seeds after a violation");
   app.add_flag("!--basic", campaign.is_extended,
                "One router, no fixed mirror, no planned restore and no postponed fault");
+  app.add_flag("--defer-images", campaign.defers_images, "A voter tries a snapshot before it reads its disk image");
   app.add_flag("--sites", campaign.has_sites, "Three sites with delayed links, of which whole ones fail");
   auto* seeds = app.add_option("--replay", replay.seeds, "Print the scenario and the findings of these seeds");
   app.add_flag("--minimize", replay.minimizes, "First remove the faults that the finding does not need")->needs(seeds);

@@ -45,7 +45,15 @@ void Node::start_process() {
   process_->known_nodes = options.roster.get_nodes();
   process_->replica.emplace(std::move(options), process_->table, static_cast<Environment&>(*this), read_local_clock());
   if (memory.restore_replica(*process_->replica)) return world_.write_trace(id_, "adopts its retained table");
-  storage::read_image(stores.directory, [this](ByteView record) { return process_->replica->restore_record(record); });
+  process_->directory = &stores.directory;
+  if (world_.scenario.defers_images && disk.get_files().files.contains("image"))
+    return process_->replica->defer_image();
+  read_image();
+}
+
+void Node::read_image() {
+  storage::read_image(*process_->directory,
+                      [this](ByteView record) { return process_->replica->restore_record(record); });
   if (plan_.image_read_duration > 0ms && disk.get_files().files.contains("image")) {
     world_.write_trace(id_, "reads its image for {} ms", to_milliseconds(plan_.image_read_duration));
     world_.fault_history.record_fault(world_.get_time(), plan_.image_read_duration);
@@ -129,6 +137,10 @@ void Node::run_replication_thread() {
   for (int count = 0; count < kTimerCallsPerStep; ++count) {
     process.timer_deadline = replica.on_timer(local_time);
     if (process.timer_deadline > local_time) break;
+  }
+  if (replica.take_image_request()) {
+    process.timer_deadline = local_time;
+    return read_image();
   }
   if (process.timer_deadline > local_time) replica.check_invariants();
   if (world_.scenario.retains_memory) memory.store_checkpoint(replica);

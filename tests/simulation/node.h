@@ -114,6 +114,7 @@ class Node final : private replication::Environment {
 
     SessionTable table;
     std::optional<replication::Replica> replica;
+    const storage::DataDirectory* directory = nullptr;
     replication::Lease lease;
     replication::NodeSet known_nodes;
     bool has_served = false;
@@ -165,6 +166,7 @@ class Node final : private replication::Environment {
   [[nodiscard]] replication::ReplicaOptions make_replica_options(const NodeDisk::Stores& stores) const;
   [[nodiscard]] Instant read_local_clock() const;
   bool look_up_packet(size_t index, ObserverMode mode);
+  void read_image();
   void run_replication_thread();
   void update_sample();
 

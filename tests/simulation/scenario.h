@@ -156,6 +156,8 @@ struct Scenario {
 
   /// A restarted process adopts the table that its predecessor left in memory.
   bool retains_memory = false;
+  /// Every image counts as large; see Replica::defer_image.
+  bool defers_images = false;
   size_t ring_bytes = size_t{1} << 20;
   size_t chunk_bytes = 512;
   size_t image_log_bytes = 8192;

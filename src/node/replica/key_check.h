@@ -14,6 +14,7 @@ class KeyCheck {
   /// Call it once the table is loaded. In a directory without a fingerprint the image is the only evidence, so this
   /// throws the same Error if `has_digest_mismatch`.
   void record_fingerprint(bool has_digest_mismatch) const;
+  [[nodiscard]] bool has_fingerprint() const { return is_recorded_; }
 
  private:
   [[noreturn]] void refuse_start() const;

@@ -34,6 +34,8 @@ constexpr uint64_t kFlushFailureCountMax = 3;
 /// A longer iteration takes a large part of the lease that keeps the node `ready`.
 constexpr std::chrono::milliseconds kLoggedStallMin{40};
 constexpr std::chrono::milliseconds kDebugStallMin{4};
+/// Reading a smaller image takes about as long as finding a donor. See journal/restart-waits.md.
+constexpr uintmax_t kDeferredImageSizeMin = uintmax_t{64} << 20;
 /// For the ring of the log, the queued submissions and a few rule sets.
 constexpr size_t kReservedHeapSize = size_t{160} << 20;
 
@@ -81,8 +83,15 @@ void ReplicaHost::start(Callbacks callbacks) {
   use_roster(options.roster);
   replica_.emplace(std::move(options), state_.get_table(), static_cast<Environment&>(*this), read_clock());
   const RetainedMemory* memory = state_.get_retained_memory();
-  const bool may_have_table = state_.get_node().is_voter || (memory != nullptr && memory->load_checkpoint());
-  if (may_have_table) load_table();
+  const bool defers_image = state_.get_node().is_voter && key_check.has_fingerprint() && has_large_image();
+  const bool may_have_table =
+      (state_.get_node().is_voter && !defers_image) || (memory != nullptr && memory->load_checkpoint());
+  const bool is_warm = may_have_table && prepare_table();
+  if (state_.get_node().is_voter && !is_warm) {
+    write_cold_start_time(get_data_directory(), read_clock());
+    defers_image ? replica_->defer_image() : read_image();
+  }
+  is_table_writable_ = may_have_table;
   replica_->set_table_writable(may_have_table);
   key_check.record_fingerprint(replica_->get_status(read_clock()).counters.digest_mismatches > 0);
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run_loop(stop_token); });
@@ -91,6 +100,7 @@ void ReplicaHost::start(Callbacks callbacks) {
   commit_table_memory();
   post_task([this](Replica& replica, Instant) {
     start_reserver_thread();
+    is_table_writable_ = true;
     replica.set_table_writable(true);
   });
 }
@@ -100,15 +110,27 @@ void ReplicaHost::commit_table_memory() {
   state_.commit_memory();
 }
 
-void ReplicaHost::load_table() {
+std::filesystem::path ReplicaHost::get_data_directory() const {
+  return state_.get_directory().get_data_directory(state_.get_node().name);
+}
+
+bool ReplicaHost::prepare_table() {
   commit_table_memory();
   RetainedMemory* memory = state_.get_retained_memory();
-  const std::filesystem::path data_directory = state_.get_directory().get_data_directory(state_.get_node().name);
-  if (memory != nullptr && try_warm_start(*memory, state_.get_table(), *replica_, read_cold_start_time(data_directory)))
-    return;
-  start_reserver_thread();
-  if (!state_.get_node().is_voter) return;
-  write_cold_start_time(data_directory, read_clock());
+  const bool is_warm = memory != nullptr && try_warm_start(*memory, state_.get_table(), *replica_,
+                                                           read_cold_start_time(get_data_directory()));
+  if (!is_warm) start_reserver_thread();
+  return is_warm;
+}
+
+bool ReplicaHost::has_large_image() const {
+  std::error_code error;
+  const uintmax_t size = std::filesystem::file_size(get_data_directory() / "image", error);
+  // Reading the header refuses an image of another cluster or format version.
+  return !error && size >= kDeferredImageSizeMin && disk_.read_image([](ByteView) { return false; });
+}
+
+void ReplicaHost::read_image() {
   if (!disk_.read_image([this](ByteView record) { return replica_->restore_record(record); })) {
     replica_->mark_image_unread();
   }
@@ -193,6 +215,12 @@ void ReplicaHost::run_loop(const std::stop_token& stop_token) {
     monitor.end_step("polling the workers", now);
     replica_->on_routing_changed(callbacks_.read_routing(), now);
     const Instant timer_deadline = replica_->on_timer(now);
+    if (is_table_writable_ && replica_->take_image_request()) {
+      spdlog::info("reading the disk image, because no running node can replace it");
+      read_image();
+      monitor.end_step("reading the disk image", read_clock());
+      continue;
+    }
     disk_.run_maintenance(now);
     confirm_roster(now);
     const bool is_coalescing = live_bytes < kCoalescedBytesMax && is_busy_filter(now);

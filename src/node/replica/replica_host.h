@@ -15,7 +15,7 @@
 namespace seawall {
 
 /// The replication thread: runs the node's Replica, and connects it to the network, the disk and the workers. Nothing
-/// that can block runs on this thread.
+/// that can block runs on this thread, except the read of a deferred image before the node serves.
 class ReplicaHost final : private replication::Environment {
  public:
   /// All run on the replication thread.
@@ -91,7 +91,11 @@ class ReplicaHost final : private replication::Environment {
   /// Tells a refused process that its node has moved to another machine.
   void post_removal_notice(NodeId source);
   void confirm_roster(Instant now);
-  void load_table();
+  std::filesystem::path get_data_directory() const;
+  /// Commits the table's memory. Returns true if it holds a retained table.
+  bool prepare_table();
+  bool has_large_image() const;
+  void read_image();
   void commit_table_memory();
   void start_reserver_thread();
   void store_checkpoint();
@@ -117,6 +121,7 @@ class ReplicaHost final : private replication::Environment {
   std::vector<ReplicaTask> tasks_;
   bool is_stopped_ = false;
 
+  bool is_table_writable_ = false;
   bool has_served_ = false;
   DelayHistogram iteration_delays_;
   bool has_flush_failed_ = false;

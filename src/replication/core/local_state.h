@@ -5,6 +5,13 @@
 
 namespace seawall::replication {
 
+/// The state of a disk image that a starting voter has not read yet.
+enum class ImageDeferral : uint8_t {
+  kNone,
+  kProtected,   ///< It may be the last copy of its sessions.
+  kSuperseded,  ///< A reachable process has all of them.
+};
+
 /// What this node concludes about itself and tells its peers. Each field has one writer, and every other sub-protocol
 /// holds a const reference.
 class LocalState {
@@ -61,6 +68,8 @@ class LocalState {
   bool has_worker_backlog = false;
   /// The disk has an image that this process could not read to its end.
   bool has_unread_image = false;
+  /// Written by DeferredImage.
+  ImageDeferral image_deferral = ImageDeferral::kNone;
   Instant bootstrap_deadline = kNever;
   /// Written by ImageWriter: the version that this filter's disk has, or is about to have.
   Version stored_last_insert;

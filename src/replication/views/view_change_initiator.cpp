@@ -67,7 +67,7 @@ void ViewChangeInitiator::abort() {
 }
 
 std::optional<ViewPlan> ViewChangeInitiator::advance_view_change() {
-  if (process_start_ == kNever) process_start_ = clock_.get_now();
+  if (process_start_ == kNever && local_.image_deferral == ImageDeferral::kNone) process_start_ = clock_.get_now();
   const bool lacks_capacity = local_.lacks_capacity() || loader_.is_capacity_too_low();
   if (phase_ >= Phase::kFence && (view_.get_leadership() != Leadership::kElecting || lacks_capacity)) abort();
   if (!peers_.is_voter(peers_.get_local_id()) || lacks_capacity) return std::nullopt;

@@ -11,6 +11,7 @@ ViewChangeResponder::ViewChangeResponder(Core& core)
       outbox_(core.outbox) {}
 
 bool ViewChangeResponder::must_protect_image() const {
+  if (local_.image_deferral == ImageDeferral::kProtected) return true;
   if (!local_.has_unread_image || store_.was_verified()) return false;
   const auto has_table = [this](NodeId node) {
     return node != peers_.get_local_id() && peers_.is_reachable(node) && peers_.get_peer(node).summary.stored.is_set();

@@ -69,6 +69,15 @@ TEST(Campaign, SeedsWithTwoRoutersAndRestoresHaveNoViolation) {
   EXPECT_LT(result.invalid_run_count, 100);
 }
 
+TEST(Campaign, SeedsWithDeferredImagesHaveNoViolation) {
+  const CampaignResult result = run_campaign({.first_seed = 30'001,
+                                              .seed_count = 300,
+                                              .thread_count = std::max(1U, std::thread::hardware_concurrency()),
+                                              .is_extended = true,
+                                              .defers_images = true});
+  EXPECT_EQ(result.violating_run_count, 0) << format_campaign(result);
+}
+
 TEST(Campaign, SeedsWithVariantsHaveNoViolation) {
   const CampaignResult result = run_campaign({.first_seed = 20'001,
                                               .seed_count = 280,

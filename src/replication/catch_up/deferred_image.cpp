@@ -1,0 +1,62 @@
+#include "replication/catch_up/deferred_image.h"
+
+#include <algorithm>
+
+namespace seawall::replication {
+
+DeferredImage::DeferredImage(Core& core, SnapshotLoader& loader)
+    : clock_(core.clock), store_(core.store), peers_(core.peers), local_(core.local), loader_(loader) {}
+
+/// The image may spare the link between two sites a snapshot.
+bool DeferredImage::is_current_at_this_site(NodeId node) const {
+  return peers_.is_reachable(node) && peers_.get_peer(node).summary.is_current && peers_.get_sites().is_local(node);
+}
+
+bool DeferredImage::update_holders() {
+  bool has_holder = false;
+  for (const RosterEntry& node : peers_.get_roster().nodes) {
+    if (!peers_.is_reachable(node.id)) continue;
+    const Summary& summary = peers_.get_peer(node.id).summary;
+    // A later epoch may have started from an older table.
+    if (summary.is_verified && summary.applied >= *superseding_version_ &&
+        summary.applied.view.epoch == superseding_version_->view.epoch) {
+      holder_incarnations_[node.id] = summary.incarnation;
+    }
+    const auto holder = holder_incarnations_.find(node.id);
+    has_holder |= holder != holder_incarnations_.end() && holder->second == summary.incarnation;
+  }
+  return has_holder;
+}
+
+void DeferredImage::update_deferral() {
+  if (store_.was_verified()) local_.image_deferral = ImageDeferral::kNone;
+  if (local_.image_deferral == ImageDeferral::kNone) return;
+  if (start_time_ == kNever) start_time_ = clock_.get_now();
+  if (!superseding_version_ && store_.get_phase() != Store::Phase::kEmpty) {
+    const std::optional<NodeId> donor = loader_.get_donor();
+    if (donor && is_current_at_this_site(*donor) && store_.get_state().awaited_nodes.none()) {
+      superseding_version_ = store_.get_applied();
+    } else {
+      is_read_due_ = true;
+    }
+  }
+  const bool has_holder = superseding_version_ && update_holders();
+  const auto may_donate = [this](const RosterEntry& node) { return is_current_at_this_site(node.id); };
+  const bool has_donor = !superseding_version_ && clock_.is_recent(start_time_, kProgressTimeout) &&
+                         std::ranges::any_of(peers_.get_roster().nodes, may_donate);
+  if (has_holder || has_donor) source_time_ = clock_.get_now();
+  is_read_due_ |= clock_.poll_timer(std::max({start_time_, source_time_, clock_.get_resume_time()}), kDiscoveryTime);
+  local_.image_deferral = has_holder ? ImageDeferral::kSuperseded : ImageDeferral::kProtected;
+  if (is_read_due_) loader_.abort();
+}
+
+bool DeferredImage::take_read_request() {
+  if (!is_read_due_ || local_.image_deferral == ImageDeferral::kNone) return false;
+  local_.image_deferral = ImageDeferral::kNone;
+  loader_.abort();
+  // Clearing the table takes a pass over its memory.
+  if (store_.get_generation() != 0) store_.discard();
+  return true;
+}
+
+}  // namespace seawall::replication

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "replication/catch_up/snapshot_loader.h"
+#include "replication/core/core.h"
+
+namespace seawall::replication {
+
+/// Decides whether a starting voter must read its disk image. A running cluster has moved on by the time a large image
+/// is read, so the voter tries a snapshot first. The image stays on disk until a verified table replaces it.
+///
+/// Invariant: a voter with a deferred image answers an election only while it hears a process that has all of the
+/// image's sessions. A current node has them unless its view awaits a node, and keeps them even if it diverges.
+class DeferredImage {
+ public:
+  DeferredImage(Core& core, SnapshotLoader& loader);
+
+  void update_deferral();
+  /// Returns true if the image must be read now. It then ends the deferral and discards any part of a snapshot.
+  bool take_read_request();
+
+ private:
+  [[nodiscard]] bool is_current_at_this_site(NodeId node) const;
+  /// Returns true if a process that has had `superseding_version_` is reachable.
+  bool update_holders();
+
+  Clock& clock_;
+  Store& store_;
+  const PeerTable& peers_;
+  LocalState& local_;
+  SnapshotLoader& loader_;
+  /// A version that has every session of the image.
+  std::optional<Version> superseding_version_;
+  std::map<NodeId, uint64_t> holder_incarnations_;
+  Instant start_time_ = kNever;
+  /// When this node last heard a holder, or before the snapshot a possible donor.
+  Instant source_time_ = kNever;
+  bool is_read_due_ = false;
+};
+
+}  // namespace seawall::replication
