@@ -4,10 +4,34 @@
 #include <bit>
 
 #include "base/branchless.h"
+#include "filter/index_groups.h"
 #include "filter/prefix_finder.h"
 #include "packet/parser.h"
 
 namespace seawall::filter {
+namespace {
+
+struct DispositionBits {
+  unsigned forwarded;
+  unsigned challenged;
+};
+
+/// Returns a bit for each of kIndexGroupSize `verdicts` that has the disposition.
+DispositionBits find_dispositions(const Verdict* verdicts) {
+  static_assert(sizeof(Verdict) == 4 && offsetof(Verdict, reason) == 0 && offsetof(Verdict, is_observed) == 1);
+  const auto load_half = [verdicts](size_t offset) {
+    const __m128i words = _mm_loadu_si128(reinterpret_cast<const __m128i*>(verdicts + offset));
+    return _mm_and_si128(words, _mm_set1_epi32(UINT16_MAX));
+  };
+  const __m128i codes = _mm_packus_epi32(load_half(0), load_half(kIndexGroupSize / 2));
+  const __m128i challenged = _mm_set1_epi16(static_cast<int16_t>(Reason::kChallenged));
+  const __m128i is_observed = _mm_cmpgt_epi16(codes, _mm_set1_epi16(UINT8_MAX));
+  const unsigned bits = _mm_movemask_epi8(_mm_packs_epi16(_mm_or_si128(_mm_cmplt_epi16(codes, challenged), is_observed),
+                                                          _mm_cmpeq_epi16(codes, challenged)));
+  return {bits & UINT8_MAX, bits >> kIndexGroupSize};
+}
+
+}  // namespace
 
 std::span<const Verdict> Filter::classify_batch(std::span<const ByteView> datagrams, const BatchContext& context) {
   static const rules::HeaderScreen kEmptyScreen;
@@ -149,27 +173,33 @@ void Filter::admit_misses(const AdmissibleMisses& admissible, const rules::RuleS
   Sums odd_sums{};
   const PacketHeader* const headers = result_headers_;
   uint32_t* forwarded_end = forwarded_indexes_.data();
+  uint32_t* challenged_end = challenged_indexes_.data();
   const auto add_packet = [&](size_t index, Sums& target) __attribute__((always_inline)) {
-    const Verdict verdict = verdicts[index];
+    const Verdict& verdict = verdicts[index];
     target[2 * static_cast<size_t>(verdict.reason) + static_cast<size_t>(verdict.is_observed)] +=
         kOnePacket + headers[index].ip_length;
-    *forwarded_end = static_cast<uint32_t>(index);
-    forwarded_end += static_cast<size_t>(verdict.is_forwarded());
   };
-  for (size_t index = 0; index + 1 < verdicts.size(); index += 2) {
-    add_packet(index, sums);
-    add_packet(index + 1, odd_sums);
+  size_t first = 0;
+  for (; first + kIndexGroupSize <= verdicts.size(); first += kIndexGroupSize) {
+#pragma GCC unroll 8
+    for (size_t offset = 0; offset < kIndexGroupSize; ++offset) {
+      add_packet(first + offset, offset % 2 == 0 ? sums : odd_sums);
+    }
+    const DispositionBits bits = find_dispositions(&verdicts[first]);
+    store_indexes(first, bits.forwarded, forwarded_end);
+    forwarded_end += std::popcount(bits.forwarded);
+    store_indexes(first, bits.challenged, challenged_end);
+    challenged_end += std::popcount(bits.challenged);
   }
-  if (verdicts.size() % 2 == 1) add_packet(verdicts.size() - 1, sums);
+  for (size_t index = first; index < verdicts.size(); ++index) {
+    add_packet(index, sums);
+    *forwarded_end = *challenged_end = static_cast<uint32_t>(index);
+    forwarded_end += to_opaque_count(verdicts[index].is_forwarded());
+    challenged_end += to_opaque_count(verdicts[index].get_disposition() == Disposition::kChallenge);
+  }
   std::ranges::transform(sums, odd_sums, sums.begin(), std::plus());
   forwarded_count_ = forwarded_end - forwarded_indexes_.data();
-  uint32_t* challenged_end = challenged_indexes_.data();
-  challenged_count_ = sums[2 * static_cast<size_t>(Reason::kChallenged)] / kOnePacket;
-  for (uint32_t index = 0; challenged_end != &challenged_indexes_[challenged_count_]; ++index) {
-    *challenged_end = index;
-    challenged_end += to_opaque_count(std::bit_cast<uint32_t>(verdicts[index]) << 16 ==
-                                      std::bit_cast<uint32_t>(Verdict{Reason::kChallenged}) << 16);
-  }
+  challenged_count_ = challenged_end - challenged_indexes_.data();
   for (size_t index = 0; index < sums.size(); ++index) {
     if (sums[index] == 0) continue;
     verdict_counters_.add({static_cast<Reason>(index / 2), index % 2 == 1}, sums[index] / kOnePacket,
@@ -184,11 +214,7 @@ Packet Filter::get_packet(size_t index) const {
 }
 
 std::span<uint8_t> Filter::rewrite_as_challenge(std::span<uint8_t> datagram) {
-  Packet syn;  // NOLINT(*-member-init): the parser sets every member
-  parse_datagram(datagram, syn);
-  const auto ip_offset = static_cast<size_t>(syn.ip_header - datagram.data());
-  const size_t size = state_.challenge.write_challenge(syn, admission_.get_tick(), datagram.subspan(ip_offset));
-  return datagram.first(ip_offset + size);
+  return state_.challenge.rewrite_datagram(datagram, admission_.get_tick());
 }
 
 }  // namespace seawall::filter

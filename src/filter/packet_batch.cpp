@@ -6,6 +6,8 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "base/prefetch.h"
+#include "filter/index_groups.h"
 #include "filter/shared_state.h"
 #include "packet/parser.h"
 
@@ -15,31 +17,14 @@ namespace {
 using rules::HeaderScreen;
 
 constexpr PerPacket<Verdict> kEstablishedVerdicts{};
+/// The datagrams of a read exceed the L1 cache.
+constexpr size_t kDatagramPrefetchDistance = 8;
 
-constexpr size_t kGroupSize = 8;
-
-/// For each byte, the positions of its set bits.
-constexpr auto kBitPositions = [] {
-  std::array<std::array<uint8_t, kGroupSize>, 256> positions{};
-  for (unsigned bits = 0; bits < positions.size(); ++bits) {
-    auto* position = positions[bits].begin();
-    for (unsigned rest = bits; rest != 0; rest &= rest - 1) *position++ = std::countr_zero(rest);
-  }
-  return positions;
-}();
-
-/// Returns a bit for each of kGroupSize `results` that has no session.
+/// Returns a bit for each of kIndexGroupSize `results` that has no session.
 unsigned find_misses(const SessionHit* results) {
   static_assert(sizeof(SessionHit) == 2 && offsetof(SessionHit, proof) == 0);
   const __m128i proofs = _mm_slli_epi16(_mm_loadu_si128(reinterpret_cast<const __m128i*>(results)), 8);
   return _mm_movemask_epi8(_mm_packs_epi16(_mm_cmpeq_epi16(proofs, _mm_setzero_si128()), _mm_setzero_si128()));
-}
-
-/// Writes `first_index` plus the position of each of `bits`, followed by any values up to kGroupSize.
-void store_indexes(size_t first_index, unsigned bits, uint16_t* output) {
-  const __m128i positions = _mm_cvtepu8_epi16(_mm_loadl_epi64(reinterpret_cast<const __m128i*>(&kBitPositions[bits])));
-  _mm_storeu_si128(reinterpret_cast<__m128i*>(output),
-                   _mm_or_si128(positions, _mm_set1_epi16(static_cast<int16_t>(first_index))));
 }
 
 }  // namespace
@@ -90,6 +75,7 @@ void PacketBatch::read_datagrams(std::span<const ByteView> input, const KeyedHas
   const std::span<const ByteView> input = datagrams;
   for (size_t index = 0; index < input.size(); ++index) {
     const ByteView datagram = input[index];
+    prefetch_memory(input[std::min(index + kDatagramPrefetchDistance, input.size() - 1)].data() + kPlainIpOffset);
     const auto store = [&](const Packet& packet) __attribute__((always_inline)) {
       store_packet(index, datagram.data(), packet, hash, screen);
     };
@@ -152,11 +138,11 @@ void PacketBatch::look_up_sessions(SessionCache& cache, std::optional<ObserverMo
   uint16_t* const miss_indexes = misses.get_end();
   size_t hit_count = 0;
   size_t index = 0;
-  for (; index + kGroupSize <= count; index += kGroupSize) {
+  for (; index + kIndexGroupSize <= count; index += kIndexGroupSize) {
     const unsigned miss_bits = find_misses(&lookup_results[index]);
     store_indexes(index, ~miss_bits & UINT8_MAX, &hit_indexes[hit_count]);
     store_indexes(index, miss_bits, &miss_indexes[index - hit_count]);
-    hit_count += kGroupSize - std::popcount(miss_bits);
+    hit_count += kIndexGroupSize - std::popcount(miss_bits);
   }
   for (; index < count; ++index) {
     hit_indexes[hit_count] = miss_indexes[index - hit_count] = static_cast<uint16_t>(index);

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "packet/ip_builder.h"
+#include "packet/parser.h"
 
 namespace seawall::filter {
 namespace {
@@ -32,22 +33,10 @@ uint64_t compute_mac(const SecretKey& key, const Packet& packet, uint32_t epoch)
   return mac;
 }
 
-}  // namespace
-
-bool is_a2s_request(const Packet& packet) {
-  using namespace std::string_view_literals;
-  constexpr std::string_view kInfoRequest = "\xff\xff\xff\xffTSource Engine Query\0"sv;
-  if (packet.protocol != kProtocolUdp || packet.fragment != Fragment::kNone) return false;
-  const std::string_view payload = to_string_view(packet.get_payload());
-  if (payload.size() == kA2sChallengeSize)
-    return payload.starts_with("\xff\xff\xff\xffU") || payload.starts_with("\xff\xff\xff\xffV");
-  return (payload.size() == kInfoRequest.size() || payload.size() == kInfoRequest.size() + sizeof(uint32_t)) &&
-         payload.starts_with(kInfoRequest);
-}
-
-[[gnu::flatten]] size_t Challenger::write_challenge(const Packet& request, Tick tick, std::span<uint8_t> output) const {
+[[gnu::always_inline]] inline size_t write_challenge_packet(const SecretKey& key, const Packet& request, Tick tick,
+                                                            std::span<uint8_t> output) {
   const uint32_t epoch = tick.value >> kTicksPerEpochLog2;
-  const uint64_t mac = compute_mac(key_.get_keys().current, request, epoch);
+  const uint64_t mac = compute_mac(key, request, epoch);
   if (request.protocol == kProtocolUdp) [[unlikely]] {
     std::array<uint8_t, kA2sChallengeSize> payload{0xff, 0xff, 0xff, 0xff, 'A'};
     store_big_endian_32(&payload[5], make_cookie(mac, epoch));
@@ -68,6 +57,39 @@ bool is_a2s_request(const Packet& packet) {
                           .tcp_sequence = static_cast<uint32_t>(mac >> 32),
                           .tcp_acknowledgement = make_cookie(mac, epoch)},
                          output);
+}
+
+}  // namespace
+
+bool is_a2s_request(const Packet& packet) {
+  using namespace std::string_view_literals;
+  constexpr std::string_view kInfoRequest = "\xff\xff\xff\xffTSource Engine Query\0"sv;
+  if (packet.protocol != kProtocolUdp || packet.fragment != Fragment::kNone) return false;
+  const std::string_view payload = to_string_view(packet.get_payload());
+  if (payload.size() == kA2sChallengeSize)
+    return payload.starts_with("\xff\xff\xff\xffU") || payload.starts_with("\xff\xff\xff\xffV");
+  return (payload.size() == kInfoRequest.size() || payload.size() == kInfoRequest.size() + sizeof(uint32_t)) &&
+         payload.starts_with(kInfoRequest);
+}
+
+[[gnu::flatten, gnu::noinline]] size_t Challenger::write_challenge(const Packet& request, Tick tick,
+                                                                   std::span<uint8_t> output) const {
+  return write_challenge_packet(key_.get_keys().current, request, tick, output);
+}
+
+[[gnu::flatten]] std::span<uint8_t> Challenger::rewrite_datagram(std::span<uint8_t> datagram, Tick tick) const {
+  // A flood's usual packet stays in registers, and its family and protocol are constants for the builder.
+  size_t size = 0;
+  const auto write_plain = [&](const Packet& request) __attribute__((always_inline)) {
+    size = write_challenge_packet(key_.get_keys().current, request, tick, datagram.subspan(kPlainIpOffset));
+  };
+  if (visit_plain_datagram<true>(datagram, Truncation::kRefuse, write_plain)) [[likely]] {
+    return datagram.first(kPlainIpOffset + size);
+  }
+  Packet request;  // NOLINT(*-member-init): the parser sets every member
+  parse_datagram(datagram, request);
+  const auto ip_offset = static_cast<size_t>(request.ip_header - datagram.data());
+  return datagram.first(ip_offset + write_challenge(request, tick, datagram.subspan(ip_offset)));
 }
 
 bool Challenger::verify_answer(const Packet& packet, Tick tick) const {

@@ -25,6 +25,8 @@ class Challenger {
   /// Writes the IP packet that challenges `request` and returns its size, which is at most `request.ip_length`.
   /// `output` may be the memory of `request`.
   size_t write_challenge(const Packet& request, Tick tick, std::span<uint8_t> output) const;
+  /// The same in place, for a valid VXLAN `datagram`. Returns the part to send.
+  std::span<uint8_t> rewrite_datagram(std::span<uint8_t> datagram, Tick tick) const;
 
   /// Returns whether the RST or A2S request `packet` answers a recent challenge.
   bool verify_answer(const Packet& packet, Tick tick) const;

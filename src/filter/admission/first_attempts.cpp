@@ -15,14 +15,12 @@ template <bool IsIpv6>
   uint16_t* other_end = others.get_end();
   for (const size_t index : indexes) flow_cache.locate_flow(batch.keys[index].hash).prefetch();
   for (const size_t index : indexes) {
-    const std::optional<Reason> reason = cache.find_reason<IsIpv6>(batch, index);
-    if (!reason) [[unlikely]] {
+    const size_t syn_count = to_opaque_count((batch.headers[index].kind & (kTcpSyn | kTcpAck)) == kTcpSyn);
+    if (!cache.try_find_reason<IsIpv6>(batch, index, batch.verdicts[index].reason)) [[unlikely]] {
       batch.misses.append(index);
       continue;
     }
-    batch.verdicts[index].reason = *reason;
     *syn_end = *other_end = static_cast<uint16_t>(index);
-    const size_t syn_count = to_opaque_count((batch.headers[index].kind & (kTcpSyn | kTcpAck)) == kTcpSyn);
     syn_end += syn_count;
     other_end += 1 - syn_count;
   }

@@ -2,7 +2,6 @@
 
 #include <array>
 #include <cstdint>
-#include <optional>
 #include <utility>
 
 #include "filter/admission/budget_charger.h"
@@ -55,18 +54,21 @@ class RefusalCache {
     entry.refusals[variant] = (last_expiry_ & ~kReasonMask) | static_cast<BucketTime>(reason);
   }
 
-  /// Looks up a packet of `batch` whose key is of the family. Reason::kChallenged needs charge_challenge.
+  /// Looks up a packet of `batch` whose key is of the family, and sets `reason` if it returns true.
+  /// Reason::kChallenged needs charge_challenge.
   template <bool IsIpv6>
-  [[gnu::always_inline]] std::optional<Reason> find_reason(const PacketBatch& batch, size_t index) const {
+  [[gnu::always_inline]] bool try_find_reason(const PacketBatch& batch, size_t index, Reason& reason) const {
     const uint64_t target = pack_target(batch, index, IsIpv6);
     const Entry& entry = entries_[compute_index(target)];
     if (entry.target != target || (IsIpv6 && entry.destination != batch.get_addresses<true>(index).second)) {
-      return std::nullopt;
+      return false;
     }
     const BucketTime refusal = entry.refusals[entry.get_variant(
         batch.get_source_port(index), [&] { return batch.get_payload(index); },
         [&] { return is_a2s_datagram(batch.datagrams[index]); })];
-    return now_ < refusal ? std::optional(static_cast<Reason>(refusal & kReasonMask)) : std::nullopt;
+    if (now_ >= refusal) return false;
+    reason = static_cast<Reason>(refusal & kReasonMask);
+    return true;
   }
 
   /// Returns Reason::kChallenged, or the packet's refusal if it gets no challenge.
@@ -89,7 +91,6 @@ class RefusalCache {
   static constexpr int kIndexBitCount = 10;
   /// Well below the debt that separates two priorities.
   static constexpr BucketTime kLifetime = kBucketSecond / 250;
-  static constexpr uint16_t kReflectorPortLimit = std::ranges::max(rules::kReflectorPorts) + 1;
   static constexpr BucketTime kReasonMask = UINT8_MAX;
 
   struct alignas(64) Entry {
@@ -105,8 +106,7 @@ class RefusalCache {
         if (profile->is_query(payload, payload.size())) return is_a2s() ? 3 : 2;
         if (!profile->is_valid_first_packet(payload, payload.size())) return 1;
       }
-      // Most ports are above those of reflectors, and then read one cache line of the bitmap.
-      return rules::is_reflector_port(std::min(source_port, kReflectorPortLimit)) ? 1 : 0;
+      return rules::is_reflector_port(source_port) ? 1 : 0;
     }
   };
 

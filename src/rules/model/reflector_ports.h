@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -12,12 +13,16 @@ inline constexpr auto kReflectorPorts = std::to_array<uint16_t>(
     {7, 17, 19, 53, 69, 111, 123, 137, 161, 389, 427, 520, 623, 1434, 1900, 3283, 3702, 5353, 11211});
 
 inline bool is_reflector_port(uint16_t port) {
+  // Most ports are above all of these, and then read the same word.
+  constexpr unsigned kPortLimit = std::ranges::max(kReflectorPorts) + 1;
   static constexpr auto kBitmap = [] {
-    std::array<uint8_t, (UINT16_MAX + 1) / 8> bitmap{};
-    for (const uint16_t reflector_port : kReflectorPorts) bitmap[reflector_port / 8] |= 1 << reflector_port % 8;
+    std::array<uint64_t, kPortLimit / 64 + 1> bitmap{};
+    for (const unsigned reflector_port : kReflectorPorts)
+      bitmap[reflector_port / 64] |= uint64_t{1} << reflector_port % 64;
     return bitmap;
   }();
-  return (kBitmap[port / 8] >> port % 8 & 1) != 0;
+  const unsigned index = std::min<unsigned>(port, kPortLimit);
+  return (kBitmap[index / 64] >> index % 64 & 1) != 0;
 }
 
 }  // namespace seawall::rules
