@@ -1,11 +1,13 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <chrono>
-#include <thread>
+#include <optional>
 #include <utility>
 
 #include "io/clock.h"
+#include "io/thread/poll_timer.h"
 
 namespace seawall {
 
@@ -14,31 +16,60 @@ namespace seawall {
 ///
 /// A wake-up and its system calls cost as much as a few hundred packets, so without this a worker at a tenth of its
 /// capacity is busy all the time. A datagram that arrives after a pause, or behind a backlog, is never delayed.
+///
+/// Each sleep's timer is armed before the preceding sleep. The kernel then programs the hardware timer once per
+/// wake-up, not three times, and in a virtual machine each time is a VM exit. See journal/paced-wake-ups.md.
 class ReceivePacer {
  public:
-  explicit ReceivePacer(Duration interval) : interval_(interval) {}
+  struct Sleep {
+    Instant deadline;
+    bool is_armed = false;  ///< The previous sleep has armed a timer for `deadline`.
+    Instant next_deadline;
+  };
 
-  /// Returns the time between two reads if processing the first took `work`. The longer wait saves CPU time only in a
-  /// reader that uses over an eighth of a core. It ends early enough that waiting and processing together take at most
-  /// three intervals.
+  explicit ReceivePacer(Duration interval) : interval_(interval) {
+    if (interval != Duration{}) timers_.emplace();
+  }
+
+  /// Returns the time between two reads if the first and its processing took `work`. The longer wait saves CPU time
+  /// only in a reader that uses over an eighth of a core. It ends early enough that waiting and processing together
+  /// take at most three intervals.
   Duration compute_period(Duration work) const {
     return std::clamp(std::min(8 * work, 3 * interval_ - work), interval_, 2 * interval_);
   }
 
   /// Sleeps until the next read is due, for at most `timeout`.
-  void wait_for_next_read(Duration timeout) const {
-    if (!should_wait_) return;
-    const Duration work = read_clock() - last_read_time_;
-    const Duration remaining = compute_period(work) - work;
-    if (remaining > interval_ / 4) std::this_thread::sleep_for(std::min(remaining, timeout));
+  void wait_for_next_read(Duration timeout) {
+    const Instant now = read_clock();
+    const std::optional<Sleep> sleep = schedule_sleep(now, timeout);
+    if (!sleep) return;
+    auto& [timer, next_timer] = *timers_;  // NOLINT(bugprone-unchecked-optional-access): `interval_` is not zero
+    pollfd entry = sleep->is_armed ? next_timer_entry_ : timer.start_timeout(sleep->deadline - now);
+    next_timer_entry_ = next_timer.start_timeout(sleep->next_deadline - now);
+    std::swap(timer, next_timer);
+    poll(&entry, 1, -1);
   }
 
-  /// Records that a read returned `count` datagrams, and whether it left more queued.
-  void record_read(size_t count, bool has_backlog) {
+  /// Returns the sleep that precedes the next read, or nothing if that read is due. The caller must arm its timers.
+  std::optional<Sleep> schedule_sleep(Instant now, Duration timeout) {
+    if (!should_wait_ || timeout <= Duration{}) return std::nullopt;
+    const Duration sleep_min = interval_ / 4;
+    const Duration period = compute_period(now - period_start_);
+    const bool is_armed = armed_deadline_ > now + sleep_min && armed_deadline_ <= now + std::min(timeout, period);
+    if (!is_armed && period_start_ + period <= now + sleep_min) return std::nullopt;
+    const Instant deadline = is_armed ? armed_deadline_ : now + std::min(period_start_ + period - now, timeout);
+    armed_deadline_ = deadline + period;
+    return Sleep{deadline, is_armed, armed_deadline_};
+  }
+
+  /// Records that a read which began at `read_time` returned `count` datagrams, and whether it left more queued.
+  void record_read(Instant read_time, size_t count, bool has_backlog) {
     should_wait_ = false;
-    if (count == 0 || interval_.count() == 0) return;
-    const Instant now = read_clock();
-    should_wait_ = now - std::exchange(last_read_time_, now) < kBusyIntervalCount * interval_ && !has_backlog;
+    const bool follows_backlog = std::exchange(has_backlog_, has_backlog);
+    if (count == 0 || interval_ == Duration{}) return;
+    should_wait_ =
+        read_time - std::exchange(last_read_time_, read_time) < kBusyIntervalCount * interval_ && !has_backlog;
+    if (!follows_backlog) period_start_ = read_time;
   }
 
  private:
@@ -47,7 +78,13 @@ class ReceivePacer {
 
   Duration interval_;
   Instant last_read_time_;
+  Instant period_start_;  ///< The last read that followed no backlog.
+  bool has_backlog_ = false;
   bool should_wait_ = false;
+  Instant armed_deadline_;
+  /// Between two sleeps, the first expires at `armed_deadline_`.
+  std::optional<std::array<PollTimer, 2>> timers_;
+  pollfd next_timer_entry_{};
 };
 
 }  // namespace seawall

@@ -25,13 +25,13 @@ void QueueReader::set_queues(std::vector<ReceiveQueue*> own_queues, std::vector<
 std::span<const Datagram> QueueReader::receive(Duration timeout) {
   pacer_.wait_for_next_read(timeout);
   batch_.clear();
-  read_queues();
-  if (batch_.get_datagrams().empty() && timeout > Duration{} && wait_for_input(timeout)) read_queues();
-  pacer_.record_read(batch_.get_datagrams().size(), backlog_.has_value());
+  Instant read_time = read_queues();
+  if (batch_.get_datagrams().empty() && timeout > Duration{} && wait_for_input(timeout)) read_time = read_queues();
+  pacer_.record_read(read_time, batch_.get_datagrams().size(), backlog_.has_value());
   return batch_.get_datagrams();
 }
 
-void QueueReader::read_queues() {
+Instant QueueReader::read_queues() {
   const Instant now = read_clock();
   backlog_.reset();
   for (ReceiveQueue* queue : own_queues_) backlog_ = std::max(backlog_, queue->read_packets(batch_, now));
@@ -40,6 +40,7 @@ void QueueReader::read_queues() {
   } else {
     steal_packets(now);
   }
+  return now;
 }
 
 void QueueReader::steal_packets(Instant now) {

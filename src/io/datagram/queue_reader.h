@@ -36,7 +36,8 @@ class QueueReader {
   void add_companion(int descriptor) { poll_descriptors_.push_back({descriptor, POLLIN}); }
 
  private:
-  void read_queues();
+  /// Returns when it began.
+  Instant read_queues();
   void steal_packets(Instant now);
   /// Returns whether an own queue became readable.
   bool wait_for_input(Duration timeout);

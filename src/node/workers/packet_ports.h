@@ -7,7 +7,7 @@
 namespace seawall {
 
 /// How long a worker lets packets collect into a batch; see ReceivePacer and journal/datagram-batching.md.
-inline constexpr std::chrono::microseconds kWorkerReceiveInterval{200};
+inline constexpr std::chrono::microseconds kWorkerReceiveInterval{225};
 
 /// Binds the node's packet address and interfaces, with one port per worker.
 PortGroup open_packet_ports(const ClusterConfig& cluster, const NodeConfig& node);

@@ -15,6 +15,8 @@ namespace seawall {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::FieldsAre;
+using testing::Optional;
 
 const Endpoint kLoopback{Address::from_ipv4(0x7f000001), 0};
 
@@ -183,7 +185,7 @@ TEST(ReceivePacer, DoesNotSleepAfterSparseReads) {
   int64_t sleep_count = 0;
   for (int index = 0; index < kReadCount; ++index) {
     std::this_thread::sleep_for(20ms);
-    pacer.record_read(1, false);
+    pacer.record_read(read_clock(), 1, false);
     sleep_count -= count_sleeps();
     pacer.wait_for_next_read(1h);
     sleep_count += count_sleeps();
@@ -196,6 +198,63 @@ TEST(ReceivePacer, WaitsLongerOnlyUnderLoadAndBoundsTheDelay) {
   EXPECT_EQ(pacer.compute_period(20us), 200us);
   EXPECT_EQ(pacer.compute_period(100us), 400us);
   for (Duration work{}; work <= 400us; work += 10us) EXPECT_LE(pacer.compute_period(work) + work, 600us);
+}
+
+/// Has an interval of 200 µs. Its reads began 400 µs before kReadTime and at kReadTime, and emptied the queue.
+class BusyReceivePacer : public testing::Test {
+ protected:
+  static constexpr Instant kReadTime{1h};
+
+  BusyReceivePacer() {
+    pacer_.record_read(kReadTime - 400us, 1, false);
+    pacer_.record_read(kReadTime, 1, false);
+  }
+
+  ReceivePacer pacer_{200us};
+};
+
+TEST_F(BusyReceivePacer, KeepsItsPeriodAfterALateWakeUp) {
+  EXPECT_THAT(pacer_.schedule_sleep(kReadTime + 100us, 1s),
+              Optional(FieldsAre(kReadTime + 400us, false, kReadTime + 800us)));
+  pacer_.record_read(kReadTime + 450us, 1, false);
+  EXPECT_THAT(pacer_.schedule_sleep(kReadTime + 550us, 1s),
+              Optional(FieldsAre(kReadTime + 800us, true, kReadTime + 1200us)));
+}
+
+TEST_F(BusyReceivePacer, ReplacesAnExpiredTimer) {
+  pacer_.schedule_sleep(kReadTime + 100us, 1s);
+  pacer_.record_read(kReadTime + 400us, 1, true);
+  EXPECT_FALSE(pacer_.schedule_sleep(kReadTime + 750us, 1s));
+  pacer_.record_read(kReadTime + 750us, 1, false);
+  EXPECT_FALSE(pacer_.schedule_sleep(kReadTime + 850us, 1s));
+  pacer_.record_read(kReadTime + 850us, 1, false);
+  EXPECT_THAT(pacer_.schedule_sleep(kReadTime + 950us, 1s),
+              Optional(FieldsAre(kReadTime + 1250us, false, kReadTime + 1650us)));
+}
+
+TEST_F(BusyReceivePacer, CountsAllReadsOfABacklogAsOnePeriodsWork) {
+  pacer_.schedule_sleep(kReadTime + 100us, 1s);
+  pacer_.record_read(kReadTime + 400us, 1, true);
+  pacer_.record_read(kReadTime + 500us, 1, false);
+  EXPECT_THAT(pacer_.schedule_sleep(kReadTime + 510us, 1s),
+              Optional(FieldsAre(kReadTime + 800us, true, kReadTime + 1200us)));
+}
+
+TEST_F(BusyReceivePacer, ReplacesATimerThatIsLaterThanTheTimeoutOrThePeriod) {
+  pacer_.schedule_sleep(kReadTime + 100us, 1s);
+  pacer_.record_read(kReadTime + 400us, 1, false);
+  EXPECT_FALSE(pacer_.schedule_sleep(kReadTime + 500us, 0s));
+  EXPECT_THAT(pacer_.schedule_sleep(kReadTime + 500us, 70us),
+              Optional(FieldsAre(kReadTime + 570us, false, kReadTime + 970us)));
+  pacer_.record_read(kReadTime + 570us, 1, false);
+  EXPECT_THAT(pacer_.schedule_sleep(kReadTime + 580us, 1s),
+              Optional(FieldsAre(kReadTime + 770us, false, kReadTime + 970us)));
+}
+
+TEST_F(BusyReceivePacer, DoesNotSleepWhenProcessingTakesThePeriod) {
+  pacer_.schedule_sleep(kReadTime + 100us, 1s);
+  pacer_.record_read(kReadTime + 400us, 1, false);
+  EXPECT_FALSE(pacer_.schedule_sleep(kReadTime + 780us, 1s));
 }
 
 TEST(UdpPort, RefusesAnAddressThatAnotherGroupUses) {
