@@ -7,7 +7,7 @@
 namespace seawall::replication {
 namespace {
 
-/// A node without a table takes no traffic, so it polls the others only often enough to keep them reachable.
+/// A node that takes no traffic may poll only often enough to keep the others reachable.
 constexpr Duration kDonorSearchInterval = 4 * kPollInterval;
 static_assert(kDonorSearchInterval < kPeerTimeout);
 /// Trackers without a vote poll each other only to test the links that their flow summaries take.
@@ -94,7 +94,14 @@ void Poller::send_polls() {
   const bool is_link_test_due =
       (is_non_voting_tracker || seeks_local_donor) && clock_.has_elapsed(link_test_time_, kLinkTestInterval);
   if (is_link_test_due) link_test_time_ = poll_time_;
+  // On a narrow link the replies alone can exceed the capacity, and their queue would never drain. A filter that has
+  // withdrawn learns from them when it must return.
+  const bool has_withdrawn =
+      peers_.is_filter(peers_.get_local_id()) && local_.summary.health == Health::kDown && local_.summary.is_survivor();
+  const bool skips_late_peers = has_withdrawn && clock_.is_recent(late_peer_poll_time_, kDonorSearchInterval);
+  if (!skips_late_peers) late_peer_poll_time_ = poll_time_;
   for (const RosterEntry& node : peers_.get_roster().nodes) {
+    if (skips_late_peers && peers_.get_peer(node.id).round_trip >= kDiscoveryTime) continue;
     poll.subscription = subscriber_.get_subscription(node.id);
     const bool is_upstream = poll.subscription || subscriber_.get_upstream() == node.id;
     const bool is_tested = is_link_test_due && node.kind == NodeKind::kNonVotingTracker &&

@@ -47,6 +47,7 @@ class Poller {
   Instant first_poll_time_ = Instant::max();  ///< Later than start_time_ by the loading of the table.
   Instant poll_time_ = kNever;
   Instant search_time_ = kNever;
+  Instant late_peer_poll_time_ = kNever;
   Instant link_test_time_ = kNever;
   View applied_view_;
   uint64_t polled_change_count_ = 0;    ///< Counters::changes_applied at the last poll.

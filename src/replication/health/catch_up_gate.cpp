@@ -22,6 +22,7 @@ bool CatchUpGate::has_reached(const Target& target) const {
 void CatchUpGate::handle_reply(NodeId source, const Reply& reply) {
   const Summary& summary = reply.summary;
   update_input_lateness(source, summary);
+  late_replies_.record_reply(source);
   const Target target{clock_.get_now(), summary.last_insert.value_or(summary.applied),
                       summary.find_running_rules().version};
   if (!summary.is_verified || has_reached(target)) {

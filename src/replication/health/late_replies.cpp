@@ -1,8 +1,38 @@
 #include "replication/health/late_replies.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace seawall::replication {
+
+/// A voter that has stalled names no filter until it has read their polls, so a late removal must last kPeerTimeout.
+void LateReplies::record_reply(NodeId source) {
+  if (!peers_.is_voter(source)) return;
+  const Peer& peer = peers_.get_peer(source);
+  const NodeSet used_filters = peer.site.used_filters.value_or(NodeSet());
+  VoterReport& report = voter_reports_[source];
+  const NodeSet changed_filters = std::exchange(report.used_filters, used_filters) ^ used_filters;
+  for (const NodeId filter : peers_.get_filters()) {
+    if (used_filters.test(filter)) {
+      report.removals.erase(filter);
+    } else if (changed_filters.test(filter)) {
+      report.removals[filter] = {peer.answered_poll_time, clock_.get_now() + kPeerTimeout};
+    }
+  }
+  if (!peers_.is_answering(source)) return;
+  for (auto& [filter, removal] : report.removals) removal.effective_time = kNever;
+}
+
+Instant LateReplies::find_removal_time(NodeId filter) const {
+  Instant poll_time = kNever;
+  for (const auto& [voter, report] : voter_reports_) {
+    const auto removal = report.removals.find(filter);
+    if (removal != report.removals.end() && clock_.get_now() >= removal->second.effective_time) {
+      poll_time = std::max(poll_time, removal->second.poll_time);
+    }
+  }
+  return poll_time;
+}
 
 void LateReplies::record_replacement(NodeId source) {
   if (find_named_filters(source).none()) return;
@@ -39,12 +69,15 @@ NodeSet LateReplies::find_named_filters(NodeId source) const {
   return filters.reset(peers_.get_local_id());
 }
 
-/// The newest evidence decides, so a filter that has answered after a voter and then fallen silent does not count.
+/// The newest evidence decides. So a filter does not count if it has answered after a voter and then fallen silent, or
+/// if a voter has removed it after the replies that are still queued on slower connections.
 NodeSet LateReplies::find_named_filters() const {
   NodeSet filters;
   for (const NodeId filter : peers_.get_filters()) {
+    const Instant removal_time = find_removal_time(filter);
     const auto is_witness = [&](NodeId node) {
-      return is_heard(node) && peers_.get_peer(node).answered_poll_time >= peers_.get_peer(filter).answered_poll_time &&
+      const Instant poll_time = peers_.get_peer(node).answered_poll_time;
+      return is_heard(node) && poll_time >= peers_.get_peer(filter).answered_poll_time && poll_time > removal_time &&
              find_named_filters(node).test(filter);
     };
     filters.set(filter, is_witness(filter) || std::ranges::any_of(peers_.get_voters(), is_witness));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "replication/core/clock.h"
 #include "replication/core/peer_table.h"
 
@@ -15,6 +17,8 @@ class LateReplies {
  public:
   LateReplies(const Clock& clock, const PeerTable& peers) : clock_(clock), peers_(peers) {}
 
+  /// Call this for every reply, before record_replacement().
+  void record_reply(NodeId source);
   /// Records that the last reply of `source` justifies a withdrawal, provided that it names another filter in use.
   void record_replacement(NodeId source);
   /// A router that forwards queries reports a replacement's failure sooner than any late reply.
@@ -31,6 +35,18 @@ class LateReplies {
   [[nodiscard]] NodeSet find_used_filters() const;
 
  private:
+  /// The first reply of a voter that no longer named a filter as in use.
+  struct Removal {
+    Instant poll_time;
+    Instant effective_time;  ///< From then on it overrides the replies to earlier polls.
+  };
+  struct VoterReport {
+    NodeSet used_filters;
+    std::map<NodeId, Removal> removals;  ///< Of the filters that the voter has not named since.
+  };
+
+  /// Returns the send time of the poll up to which replies that name `filter` are outdated, or kNever.
+  [[nodiscard]] Instant find_removal_time(NodeId filter) const;
   [[nodiscard]] Duration compute_timeout(NodeId node) const;
   [[nodiscard]] bool is_heard(NodeId node) const;
   [[nodiscard]] NodeSet find_named_filters(NodeId source) const;
@@ -38,6 +54,7 @@ class LateReplies {
 
   const Clock& clock_;
   const PeerTable& peers_;
+  std::map<NodeId, VoterReport> voter_reports_;
   /// Since when the routers have been queried without an answer.
   Instant query_start_time_ = Instant::max();
   /// Unconfirmed evidence ends at this instant.

@@ -84,15 +84,16 @@ TEST_F(KnownIssueTest, FilterOnDelayedLinksReturnsSoonAfterTheOtherFiltersDie) {
   start_cluster();
   cluster.get_extra_delay = [](NodeId /*source*/, NodeId target) { return target == kFilters[0] ? 1s : 0s; };
   const int outage_ms = measure_outage_ms(1);
-  EXPECT_LT(outage_ms, kOutageMsMax);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(outage_ms, 1000), "outage_ms");
+  // For 1 s its input is the same as if the others were alive. A voter notices their silence after 100 ms, the next
+  // poll follows within 80 ms, and the voter's report must last 100 ms.
+  EXPECT_LE(outage_ms, 1300);
 }
 
 TEST_F(KnownIssueTest, FilterOnNarrowLinksReturnsSoonAfterTheOtherFiltersDie) {
   start_cluster();
   cluster.get_node(kFilters[0]).received_bytes_per_second = 20'000;
   const int outage_ms = measure_outage_ms(10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(outage_ms, 1000), "outage_ms");
+  EXPECT_LE(outage_ms, 1000);
 }
 
 TEST_F(KnownIssueTest, FullNarrowLinkKeepsEveryFilterReady) {

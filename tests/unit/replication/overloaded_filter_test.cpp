@@ -153,6 +153,30 @@ TEST_F(OverloadedFilterTest, StaysOutWithoutQueriesWhileLateRepliesHideItsLag) {
   EXPECT_FALSE(wait_for_serving(true, 4s));
 }
 
+TEST_F(OverloadedFilterTest, StaysOutWithoutQueriesIfItsFastestVoterBrieflyHearsNoFilter) {
+  forwards_queries = false;
+  Instant stall_end = kNever;
+  cluster.get_extra_delay = [&](NodeId source, NodeId target) -> Duration {
+    if (target == kFilter) return source == 1 ? 500ms : 1s;
+    return target == 1 && cluster.now < stall_end ? stall_end - cluster.now + (source == kFilter ? 0ms : 10ms) : 0ms;
+  };
+  ASSERT_TRUE(wait_for_serving(false, 3s));
+  ASSERT_FALSE(wait_for_serving(true, 1s));
+  stall_end = cluster.now + 300ms;
+  EXPECT_FALSE(wait_for_serving(true, 3s));
+}
+
+TEST_F(OverloadedFilterTest, StaysOutWithoutQueriesIfItsFastestVoterIsCutOffFromTheOtherFilters) {
+  forwards_queries = false;
+  cluster.get_extra_delay = [](NodeId source, NodeId target) -> Duration {
+    if (target != kFilter) return 0ms;
+    return source == 1 ? 500ms : 1s;
+  };
+  for (const NodeId id : kOtherFilters) cluster.cut_link(1, id);
+  ASSERT_TRUE(wait_for_serving(false, 4s));
+  EXPECT_FALSE(wait_for_serving(true, 3s));
+}
+
 TEST_F(OverloadedFilterTest, WithdrawsForALateFilterThatAVoterNamesAsInUse) {
   forwards_queries = false;
   cluster.get_extra_delay = [](NodeId source, NodeId target) {
