@@ -35,6 +35,9 @@ std::shared_ptr<const replication::SessionLimits> make_session_limits(
                                      service->limits->max_sessions,
                                      service->limits->max_weak_sessions};
   };
+  limits->prefetch_quotas = [compiled](std::span<const SessionEntry> entries) {
+    for (const SessionEntry& entry : entries) compiled->prefetch_server(entry.key.server);
+  };
   limits->raise_timeout_class = [compiled](SessionEntry& entry) { rules::raise_timeout_class(*compiled, entry); };
   limits->has_session_quotas = std::ranges::any_of(
       spec.limits, [max_sessions](const auto& named) { return named.second.max_sessions < max_sessions; });

@@ -76,6 +76,8 @@ struct SessionLimits {
   uint32_t mature_reserve_percent = 25;
   /// Returns the quota of a flow's service. Without it, services have no quota and no limit on their growth.
   QuotaFinder find_quota;
+  /// Optional. Starts the memory reads of `find_quota` for a group of entries.
+  std::function<void(std::span<const SessionEntry>)> prefetch_quotas;
   /// False promises that every ServiceQuota::session_count_max is kUnlimited, which saves strong inserts the look-up.
   bool has_session_quotas = true;
   /// A node of a lower wire version cannot load the rule set.

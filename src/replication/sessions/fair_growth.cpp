@@ -1,6 +1,5 @@
 #include "replication/sessions/fair_growth.h"
 
-#include "base/prefetch.h"
 #include "session/source.h"
 
 namespace seawall::replication {
@@ -10,7 +9,6 @@ constexpr int64_t kFreeShareDivisor = 1024;
 /// Once the share is below one session, only services with fewer sessions than this grow.
 constexpr uint8_t kServiceSessionCountMin = 4;
 constexpr uint8_t kExtraSessionsPerSource = 8;
-constexpr size_t kServiceCacheSize = size_t{1} << 17;
 
 }  // namespace
 
@@ -33,52 +31,37 @@ void FairGrowth::set_usages(const Usages& usages, const SessionLimits& limits) {
   }
   if (has_episode == is_active()) return;
   find_quota_ = has_episode ? limits.find_quota : nullptr;
-  service_indexes_.clear();
-  service_cache_.resize(kServiceCacheSize);
-  ++cache_generation_;
+  if (has_episode) find_services(limits);
   table_.set_count_observer(has_episode ? std::bind_front(&FairGrowth::handle_table_change, this) : CountObserver{});
 }
 
-void FairGrowth::set_limits(const SessionLimits& limits, uint64_t limits_id) {
-  if (is_active() && limits.find_quota) find_quota_ = limits.find_quota;
-  if (std::exchange(limits_id_, limits_id) != limits_id) ++cache_generation_;
+void FairGrowth::set_entries(std::span<const SessionEntry> entries, const SessionLimits& limits) {
+  entries_ = entries;
+  if (!is_active()) return;
+  if (limits.find_quota) find_quota_ = limits.find_quota;
+  find_services(limits);
 }
 
-void FairGrowth::prefetch_entries(std::span<const SessionEntry> entries) {
-  if (!is_active()) return;
-  for (const SessionEntry& entry : entries) prefetch_memory(&service_cache_[hash_port(entry.key) % kServiceCacheSize]);
-  for (const SessionEntry& entry : entries) {
-    const size_t service_index = find_service_index(entry.key);
-    for (std::optional<Episode>& episode : std::span(episodes_).subspan(get_first_index(entry.value.proof))) {
-      if (episode) prefetch_memory(&episode->get_growth(service_index));
+void FairGrowth::find_services(const SessionLimits& limits) {
+  if (limits.prefetch_quotas) limits.prefetch_quotas(entries_);
+  service_ids_.clear();
+  for (const SessionEntry& entry : entries_) {
+    const uint64_t service_id = service_ids_.emplace_back(find_quota_(entry.key).service_id);
+    for (const std::optional<Episode>& episode : std::span(episodes_).subspan(get_first_index(entry.value.proof))) {
+      if (episode) episode->growths.prefetch(service_id);
     }
     if (entry.value.proof == ProofLevel::kStrong) extra_counts_by_source_.prefetch(get_source(entry.key));
   }
 }
 
-uint64_t FairGrowth::hash_port(const SessionKey& key) const {
-  const uint64_t port = cache_generation_ << 24 | uint64_t{key.server_port} << 8 | static_cast<uint8_t>(key.transport);
-  return table_.get_key_hash()(std::array{key.server.high, key.server.low, port});
-}
-
-size_t FairGrowth::find_service_index(const SessionKey& key) {
-  const uint64_t port_hash = hash_port(key);
-  CachedService& cached = service_cache_[port_hash % kServiceCacheSize];
-  if (cached.port_hash != port_hash) {
-    const size_t new_index = service_indexes_.size();
-    cached = {port_hash, service_indexes_.try_emplace(find_quota_(key).service_id, new_index).first->second};
-  }
-  return cached.index;
-}
-
-std::optional<size_t> FairGrowth::admit_session(const SessionEntry& entry,
+std::optional<size_t> FairGrowth::admit_session(size_t entry_index,
                                                 absl::FunctionRef<uint64_t(const ServiceQuota&)> count_sessions) {
   if (!is_active()) return std::nullopt;
-  const size_t service_index = find_service_index(entry.key);
+  const SessionEntry& entry = entries_[entry_index];
   for (size_t index = get_first_index(entry.value.proof); index < episodes_.size(); ++index) {
     std::optional<Episode>& episode = episodes_[index];
     if (!episode) continue;
-    const auto [live_change, stale_change] = episode->get_growth(service_index);
+    const auto [live_change, stale_change] = episode->growths[service_ids_[entry_index]];
     const int64_t growth = live_change + (usages_[index].is_95_percent_full() ? 0 : stale_change);
     const auto free_count = static_cast<int64_t>(usages_[index].get_free_count());
     if (growth < 0 || std::max<int64_t>(growth, 1) * kFreeShareDivisor < free_count) continue;
@@ -99,18 +82,17 @@ bool FairGrowth::try_admit_by_source(const SessionEntry& entry) {
 }
 
 void FairGrowth::handle_table_change(const SessionEntry& entry, int32_t change) {
-  add_growth(entry, change, change < 0);
+  add_growth(entry, find_quota_(entry.key).service_id, change, change < 0);
   if (change > 0 || entry.value.proof != ProofLevel::kStrong) return;
   const auto position = extra_counts_by_source_.find(get_source(entry.key));
   if (position != extra_counts_by_source_.end() && --position->second == 0) extra_counts_by_source_.erase(position);
 }
 
-void FairGrowth::add_growth(const SessionEntry& entry, int32_t change, bool is_removal) {
-  const size_t service_index = find_service_index(entry.key);
+void FairGrowth::add_growth(const SessionEntry& entry, uint64_t service_id, int32_t change, bool is_removal) {
   for (size_t index = get_first_index(entry.value.proof); index < episodes_.size(); ++index) {
     std::optional<Episode>& episode = episodes_[index];
     if (!episode) continue;
-    Growth& growth = episode->get_growth(service_index);
+    Growth& growth = episode->growths[service_id];
     (is_removal && episode->start_clock.is_expired(entry.value) ? growth.stale_change : growth.live_change) += change;
   }
 }

@@ -44,18 +44,17 @@ class FairGrowth {
 
   /// Call it before each decision.
   void set_usages(const Usages& usages, const SessionLimits& limits);
-  /// Makes later changes of the table count for the services of `limits`. Other limits need another `limits_id`.
-  void set_limits(const SessionLimits& limits, uint64_t limits_id);
-  /// Prefetches what the decisions on `entries` will read.
-  void prefetch_entries(std::span<const SessionEntry> entries);
+  /// Sets the group of entries that the following calls name by index. It must outlive those calls. Later changes
+  /// of the table count for the services of `limits`.
+  void set_entries(std::span<const SessionEntry> entries, const SessionLimits& limits);
 
-  /// Returns the index of a capacity that refuses the new session `entry`. Otherwise the caller must insert it.
-  /// `count_sessions` returns the sessions of the entry's service.
-  std::optional<size_t> admit_session(const SessionEntry& entry,
+  /// Returns the index of a capacity that refuses the new session at `entry_index`. Otherwise the caller must insert
+  /// it. `count_sessions` returns the sessions of the entry's service.
+  std::optional<size_t> admit_session(size_t entry_index,
                                       absl::FunctionRef<uint64_t(const ServiceQuota&)> count_sessions);
   /// Accounts for a new session. The table reports all later changes.
-  void count_session(const SessionEntry& entry) {
-    if (is_active()) add_growth(entry, 1, false);
+  void count_session(size_t entry_index) {
+    if (is_active()) add_growth(entries_[entry_index], service_ids_[entry_index], 1, false);
   }
 
  private:
@@ -69,24 +68,13 @@ class FairGrowth {
   /// The time for which one capacity has been 90% full.
   struct Episode {
     ExpiryClock start_clock;
-    std::vector<Growth> growths;  ///< By find_service_index.
-
-    Growth& get_growth(size_t service_index) {
-      if (service_index >= growths.size()) growths.resize(2 * service_index + 1);
-      return growths[service_index];
-    }
-  };
-
-  struct CachedService {
-    uint64_t port_hash = 0;  ///< Of the server, transport, port and cache_generation_.
-    size_t index = 0;
+    absl::flat_hash_map<uint64_t, Growth> growths;  ///< By service id.
   };
 
   [[nodiscard]] bool is_active() const { return static_cast<bool>(find_quota_); }
-  [[nodiscard]] uint64_t hash_port(const SessionKey& key) const;
-  /// Numbers the services in the order of their first use. A cache saves most look-ups in the rule set.
-  size_t find_service_index(const SessionKey& key);
-  void add_growth(const SessionEntry& entry, int32_t change, bool is_removal);
+  /// Fills service_ids_, and prefetches what the decisions on entries_ will read.
+  void find_services(const SessionLimits& limits);
+  void add_growth(const SessionEntry& entry, uint64_t service_id, int32_t change, bool is_removal);
   void handle_table_change(const SessionEntry& entry, int32_t change);
   bool try_admit_by_source(const SessionEntry& entry);
 
@@ -94,10 +82,8 @@ class FairGrowth {
   Usages usages_;
   std::array<std::optional<Episode>, 3> episodes_;
   QuotaFinder find_quota_;  ///< Set, and the table observed, only during an episode.
-  uint64_t limits_id_ = 0;
-  uint64_t cache_generation_ = 0;
-  absl::flat_hash_map<uint64_t, size_t> service_indexes_;  ///< By service id.
-  std::vector<CachedService> service_cache_;               ///< Direct-mapped.
+  std::span<const SessionEntry> entries_;
+  std::vector<uint64_t> service_ids_;  ///< Parallel to entries_ during an episode.
   absl::flat_hash_map<Address, uint8_t> extra_counts_by_source_;
 };
 

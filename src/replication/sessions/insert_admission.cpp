@@ -82,8 +82,7 @@ void InsertAdmission::admit_inserts(std::span<const SessionEntry> submitted, Sub
   site_counts_ = table_.get_counts();
   set_capacities(limits);
   if (compute_usages()[FairGrowth::kTableIndex].is_90_percent_full()) pressure_time_ = clock_.get_now();
-  fair_growth_.set_limits(limits, limits_id);
-  fair_growth_.prefetch_entries(submitted);
+  fair_growth_.set_entries(submitted, limits);
   const auto weak_rate = static_cast<double>(std::min<uint64_t>(limits.weak_inserts_per_second, 1'000'000'000));
   weak_burst_ = weak_rate == 0 ? 0 : std::max(2.0, weak_rate * kWeakBurstSeconds);
   weak_rate_.refill(clock_.get_now(), weak_rate, weak_burst_);
@@ -95,13 +94,13 @@ void InsertAdmission::admit_inserts(std::span<const SessionEntry> submitted, Sub
     } else if (stored_[index].is_live) {
       extend_existing(store_.get_state(), submitted[index], stored, accepted);
     } else {
-      admit_new(submitted[index], headroom_positions_[index], kind, limits, batch_index, accepted);
+      admit_new(submitted[index], index, kind, limits, batch_index, accepted);
     }
   }
   counters_.inserts_sequenced += accepted.size() - previous_count;
 }
 
-void InsertAdmission::admit_new(const SessionEntry& submitted, HeadroomPosition headroom, SubmitKind kind,
+void InsertAdmission::admit_new(const SessionEntry& submitted, size_t entry_index, SubmitKind kind,
                                 const SessionLimits& limits, uint64_t batch_index,
                                 std::vector<SessionEntry>& accepted) {
   const SessionKey& key = submitted.key;
@@ -110,7 +109,7 @@ void InsertAdmission::admit_new(const SessionEntry& submitted, HeadroomPosition 
       offset < reservations_.size() && reservations_[offset].entry.key == key) {
     return update_existing(store_.get_state(), submitted, reservations_[offset].entry.value, accepted);
   }
-  if (uint64_t* refusal_counter = find_refusal(submitted, headroom, kind, limits)) {
+  if (uint64_t* refusal_counter = find_refusal(submitted, entry_index, kind, limits)) {
     ++*refusal_counter;
     refusal_time_ = clock_.get_now();
     return;
@@ -123,8 +122,9 @@ void InsertAdmission::admit_new(const SessionEntry& submitted, HeadroomPosition 
   if (reservations_.full()) reservations_.set_capacity(2 * reservations_.capacity() + 1);
   reservations_.push_back({batch_index, entry});
   count_for_site(submitted, 1);
-  fair_growth_.count_session(submitted);
-  if (headroom.set != nullptr) headroom.count_insert();
+  fair_growth_.count_session(entry_index);
+  if (const HeadroomPosition headroom = headroom_positions_[entry_index]; headroom.set != nullptr)
+    headroom.count_insert();
 }
 
 void InsertAdmission::set_capacities(const SessionLimits& limits) {
@@ -139,7 +139,7 @@ FairGrowth::Usages InsertAdmission::compute_usages() const {
   return {{{site.weak, capacities_[0]}, {site.weak + site.mature, capacities_[1]}, {site.total, capacities_[2]}}};
 }
 
-uint64_t* InsertAdmission::find_refusal(const SessionEntry& entry, HeadroomPosition headroom, SubmitKind kind,
+uint64_t* InsertAdmission::find_refusal(const SessionEntry& entry, size_t entry_index, SubmitKind kind,
                                         const SessionLimits& limits) {
   const ProofLevel proof = entry.value.proof;
   const FairGrowth::Usages usages = compute_usages();
@@ -149,6 +149,7 @@ uint64_t* InsertAdmission::find_refusal(const SessionEntry& entry, HeadroomPosit
   if (proof != ProofLevel::kStrong && weak_quota.used_count >= unproven_count_max_) return &counters_.refused_weak_cap;
   if (kind == SubmitKind::kAdopted) return nullptr;
 
+  const HeadroomPosition headroom = headroom_positions_[entry_index];
   if (needs_quota(entry, limits) && !headroom.has_headroom()) {
     if (uint64_t* counter = find_quota_refusal(entry, headroom, limits)) return counter;
   }
@@ -160,7 +161,7 @@ uint64_t* InsertAdmission::find_refusal(const SessionEntry& entry, HeadroomPosit
     const double reserved_tokens = is_mature ? 0 : weak_burst_ * std::min(limits.mature_reserve_percent, 100U) / 100;
     if (weak_rate_.get_level() < reserved_tokens + 1) return &counters_.refused_weak_rate;
   }
-  const std::optional<size_t> refusing_index = fair_growth_.admit_session(entry, [&](const ServiceQuota& quota) {
+  const std::optional<size_t> refusing_index = fair_growth_.admit_session(entry_index, [&](const ServiceQuota& quota) {
     return count_service_sessions(entry.key, quota, limits).total + count_service_reservations(quota, limits).total;
   });
   if (!refusing_index) return nullptr;

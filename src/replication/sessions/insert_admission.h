@@ -46,9 +46,9 @@ class InsertAdmission {
   SessionCounts count_service_sessions(SessionKey key, const ServiceQuota& quota, const SessionLimits& limits) const;
   /// Each returns the counter of the limit that refuses `entry`, or null.
   uint64_t* find_quota_refusal(const SessionEntry& entry, HeadroomPosition headroom, const SessionLimits& limits);
-  uint64_t* find_refusal(const SessionEntry& entry, HeadroomPosition headroom, SubmitKind kind,
-                         const SessionLimits& limits);
-  void admit_new(const SessionEntry& submitted, HeadroomPosition headroom, SubmitKind kind, const SessionLimits& limits,
+  uint64_t* find_refusal(const SessionEntry& entry, size_t entry_index, SubmitKind kind, const SessionLimits& limits);
+  /// `entry_index` is that of `submitted` in the group of admit_inserts.
+  void admit_new(const SessionEntry& submitted, size_t entry_index, SubmitKind kind, const SessionLimits& limits,
                  uint64_t batch_index, std::vector<SessionEntry>& accepted);
   /// Finds the service of each reservation first, so it is too slow to call for every insert.
   SessionCounts count_service_reservations(const ServiceQuota& quota, const SessionLimits& limits);

@@ -26,9 +26,10 @@ bool may_change_timeout_classes(const RuleSet& old_rules, const RuleSet& new_rul
 }
 
 bool raise_timeout_class(const RuleSet& rules, SessionEntry& session) {
+  const Timeouts& timeouts = rules.get_spec().timeouts;
+  if (timeouts[session.value.timeout_class] >= rules.get_longest_timeout(session.key.transport)) return false;
   const CompiledService* service = rules.find_service(session.key).service;
   if (service == nullptr) return false;
-  const Timeouts& timeouts = rules.get_spec().timeouts;
   const auto service_class = static_cast<uint8_t>(service->timeout_class);
   if (timeouts[service_class] <= timeouts[session.value.timeout_class]) return false;
   session.value.timeout_class = service_class;

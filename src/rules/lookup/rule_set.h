@@ -52,6 +52,9 @@ class RuleSet {
   void prefetch_server(const CompiledPrefix& prefix, const Address& address) const {
     servers_.prefetch_server(prefix, address);
   }
+  void prefetch_server(const Address& address) const {
+    if (const CompiledPrefix* prefix = find_prefix(address)) prefetch_server(*prefix, address);
+  }
   /// The policy is null if `address` is not protected.
   ServerRef find_server(const Address& address) const {
     const CompiledPrefix* prefix = find_prefix(address);
@@ -63,6 +66,9 @@ class RuleSet {
     const ServerRef server = find_server(key.server);
     return server.policy == nullptr ? ServiceRef{} : server.find_service(key.transport, key.server_port);
   }
+
+  /// Returns the longest idle timeout that any port of `transport` has, at any protected address.
+  Duration get_longest_timeout(Transport transport) const { return servers_.get_longest_timeout(transport); }
 
   /// All rules, in file order.
   std::span<const Rule> get_rules() const { return spec_.rules; }

@@ -219,6 +219,10 @@ void ServerMap::compile_policies(const Spec& spec, const PolicyGroupTable& group
     assign_counter_indexes(std::span(services_).subspan(service_starts.back()));
     service_starts.push_back(services_.size());
   }
+  for (const CompiledService& service : services_) {
+    Duration& longest_timeout = longest_timeouts_[service.first_key >= CompiledService::get_key(Transport::kUdp, 0)];
+    longest_timeout = std::max(longest_timeout, spec.timeouts[static_cast<size_t>(service.timeout_class)]);
+  }
   for (size_t index = 0; index < groups.get_groups().size(); ++index) {
     policies_.emplace_back(
         spec.limits.at(groups.get_groups()[index].front()->limits_name),

@@ -131,6 +131,8 @@ class ServerMap {
   bool is_protected(const Address& address) const { return prefix_numbers_.contains(address); }
   const PrefixMap& get_protected_addresses() const { return prefix_numbers_; }
 
+  Duration get_longest_timeout(Transport transport) const { return longest_timeouts_[transport == Transport::kUdp]; }
+
   /// Starts the memory reads of find_server.
   void prefetch_server(const CompiledPrefix& prefix, const Address& address) const {
     if (prefix.is_direct) {
@@ -176,6 +178,7 @@ class ServerMap {
   absl::flat_hash_map<Address, ListedServer> listed_servers_;
   std::vector<CompiledPolicy> policies_;
   std::vector<CompiledService> services_;
+  std::array<Duration, 2> longest_timeouts_{};  ///< Of services_: TCP, then UDP.
   std::map<Prefix, uint32_t> first_direct_indexes_;
 };
 
