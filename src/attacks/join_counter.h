@@ -25,6 +25,9 @@ class JoinCounter {
   /// extrapolated from the newest. One thread may call it.
   std::map<std::string, double> take_counts(const rules::RuleSet& rules);
 
+  /// Discards the sessions that take_counts would return. Only its thread may call it.
+  void discard_counts() { read_sessions(next_index_, nullptr); }
+
   /// Appends the sessions from `next_index` on to `keys`, unless that is null, and advances the index. Returns false if
   /// `keys` lacks some that were overwritten. Any thread may call it.
   bool read_sessions(uint64_t& next_index, std::vector<SessionKey>* keys) const;

@@ -162,7 +162,7 @@ class AttackMonitor::Implementation {
       has_other_collector = true;
       if (abilities.has_webhook_url) has_other_notifier = true;
     });
-    attacks::Measurement measurement = start_measurement();
+    attacks::Measurement measurement = start_measurement(/*needs_session_counts=*/!has_other_collector);
     std::future<upstream::Observation> pending_observation;
     if (!has_other_collector) pending_observation = std::async([this] { return upstream_.fetch_observation(); });
     const bool could_collect = can_collect_.exchange(has_other_collector || fetch_reports(filters, measurement.report));
@@ -206,13 +206,17 @@ class AttackMonitor::Implementation {
     }
   }
 
-  attacks::Measurement start_measurement() {
+  attacks::Measurement start_measurement(bool needs_session_counts) {
     const Instant now = read_clock();
     // After a pause, the last second says nothing about the time before it.
     const Duration elapsed = std::min<Duration>(now - std::exchange(measurement_time_, now), 2 * kInterval);
     attacks::Measurement measurement{read_wall_time(), std::chrono::duration<double>(elapsed).count()};
     const auto rules = context_.get_rules();
     if (rules == nullptr) return measurement;
+    if (!needs_session_counts) {
+      joins_.all.discard_counts();
+      joins_.strong.discard_counts();
+    }
     attacks::Breakdown counts = joins_.all.take_counts(*rules);
     attacks::Breakdown strong_counts = joins_.strong.take_counts(*rules);
     // While the node catches up, its table also gains old sessions.
