@@ -113,6 +113,9 @@ void SourceLimiter::process_notices(std::span<const SourceNotice> notices, bool 
   while (!notices.empty()) {
     const auto group = notices.first(std::min(notices.size(), kGroupSize));
     notices = notices.subspan(group.size());
+    if (context.rules != nullptr) {
+      for (const SourceNotice& notice : group) context.rules->prefetch_server(notice.key.server);
+    }
     for (size_t index = 0; index < group.size(); ++index) {
       const auto& [flow, event] = group[index];
       const bool is_skipped = are_late && (event == SourceEvent::kFlowProved || event == SourceEvent::kStatusRequest);
@@ -180,8 +183,11 @@ SourceLimiter::Rate& SourceLimiter::find_rate(const SessionKey& source, Instant 
   const uint64_t source_hash = hash_session_key(table_.get_key_hash(), source);
   auto& line = rates_[reduce_to_range(source_hash, rates_.size())];
   if (const auto found = std::ranges::find(line, source_hash, &Rate::source_hash); found != line.end()) return *found;
-  const auto get_value = [now](const Rate& rate) { return std::pair(rate.has_debt(now), rate.get_credit(now)); };
-  return *std::ranges::min_element(line, {}, get_value) = {{}, source_hash};
+  // A projection would evaluate both operands of each comparison again.
+  std::array<std::pair<bool, double>, std::tuple_size_v<RateLine>> values;
+  std::ranges::transform(line, values.begin(),
+                         [now](const Rate& rate) { return std::pair(rate.has_debt(now), rate.get_credit(now)); });
+  return line[std::ranges::min_element(values) - values.begin()] = {{}, source_hash};
 }
 
 // Every connection is charged at its proof, so that a bot cannot collect connections and then log in on all of them.
