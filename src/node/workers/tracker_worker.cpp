@@ -14,15 +14,16 @@ using tracker::SummaryCipher;
 using tracker::SummaryRouter;
 
 constexpr Duration kFlushDelay = 1ms;
-/// A wake-up or a send costs as much as 100 summaries. From this rate of them on, a worker therefore reads and flushes
-/// less often. See journal/tracker-overload.md.
-constexpr int64_t kBusySummariesPerMillisecond = 200;
+/// A wake-up or a send costs as much as 100 packets. From this rate of mirrored packets on, a worker therefore reads
+/// and flushes less often. See journal/tracker-overload.md.
+constexpr int64_t kBusyPacketsPerMillisecond = 200;
 constexpr Duration kBusyFlushDelay = 3ms;
 constexpr Duration kBusyReadInterval = 600us;
 constexpr Duration kRateSampleInterval = 50ms;
 /// Resending pauses from this backlog on, because a full queue would lose the packets of newer handshakes.
 constexpr Duration kResendBacklogAgeMax = 40ms;
-/// A busy worker with this backlog only samples the flows for the limits per source, for kSamplingDuration.
+/// A worker with this rate and this backlog only samples the flows for the limits per source, for kSamplingDuration.
+constexpr int64_t kSamplingSummariesPerMillisecond = 200;
 constexpr Duration kSamplingBacklogAgeMin = 10ms;
 constexpr Duration kSamplingDuration = 500ms;
 constexpr Duration kStallDurationMin = 200ms;
@@ -105,7 +106,7 @@ void TrackerWorker::run_until_stopped(WorkerHandle& handle) {
     process_summaries(summaries, view);
     const Duration backlog_age = std::max(mirror_port_->get_backlog_age(), summary_port_->get_backlog_age());
     handle.report_backlog_age(backlog_age);
-    if (is_busy_ && backlog_age >= kSamplingBacklogAgeMin) sampling_end_ = view.now + kSamplingDuration;
+    if (may_sample_ && backlog_age >= kSamplingBacklogAgeMin) sampling_end_ = view.now + kSamplingDuration;
     confirmer_.set_backlog(view.now < sampling_end_);
     queue_owned_requests(read_start - backlog_age, view);
     is_mirror_outdated_ &= (!mirrored.empty() || !follows_stall) && view.now < late_until_;
@@ -126,7 +127,7 @@ void TrackerWorker::run_until_stopped(WorkerHandle& handle) {
     if (!flush_deadline_ && router_.is_resending()) flush_deadline_ = view.now + kFlushDelay;
     submit_confirmations(handle);
     publish_counters();
-    sample_summary_rate(view.now);
+    sample_rates(view.now);
     read_start = view.now;
     if (is_busy_ && backlog_age == 0ns)
       std::this_thread::sleep_for(std::min(view.now + kBusyReadInterval - read_clock(), kBusyReadInterval));
@@ -155,15 +156,20 @@ void TrackerWorker::add_stage_delays(replication::StageDelays& delays) const {
   delays.summary.merge(published_summary_delays_);
 }
 
-void TrackerWorker::sample_summary_rate(Instant now) {
+void TrackerWorker::sample_rates(Instant now) {
   if (now - rate_sample_time_ < kRateSampleInterval) return;
   if (const std::unique_lock lock(delay_mutex_, std::try_to_lock); lock) {
     published_mirror_delays_ = mirror_delays_;
     published_summary_delays_ = transport_.get_delays();
   }
-  const uint64_t total_count = counters_[Counter::kSummariesCreated];
-  const auto count = static_cast<int64_t>(total_count - std::exchange(sampled_summary_count_, total_count));
-  is_busy_ = count >= (now - std::exchange(rate_sample_time_, now)) / 1ms * kBusySummariesPerMillisecond;
+  const int64_t elapsed_milliseconds = (now - std::exchange(rate_sample_time_, now)) / 1ms;
+  const auto has_rate = [&](uint64_t total_count, uint64_t& sampled_count, int64_t count_per_millisecond) {
+    const auto count = static_cast<int64_t>(total_count - std::exchange(sampled_count, total_count));
+    return count >= elapsed_milliseconds * count_per_millisecond;
+  };
+  may_sample_ =
+      has_rate(counters_[Counter::kSummariesCreated], sampled_summary_count_, kSamplingSummariesPerMillisecond);
+  is_busy_ = has_rate(get_received_count(), sampled_packet_count_, kBusyPacketsPerMillisecond) || may_sample_;
 }
 
 void TrackerWorker::apply_view(const BatchView& view) {

@@ -60,7 +60,7 @@ class TrackerWorker {
 
  private:
   void record_mirror_delay(const Datagram& oldest);
-  void sample_summary_rate(Instant now);
+  void sample_rates(Instant now);
   void apply_view(const BatchView& view);
   /// Discards the unsent summaries and confirmations of the flows whose idle timeout has passed since `stall_start`.
   /// Other trackers may have established those flows, and their sessions may have expired.
@@ -115,7 +115,9 @@ class TrackerWorker {
   std::optional<Instant> flush_deadline_;
   Instant rate_sample_time_;
   uint64_t sampled_summary_count_ = 0;
+  uint64_t sampled_packet_count_ = 0;
   bool is_busy_ = false;
+  bool may_sample_ = false;
   Instant sampling_end_;
   bool has_served_ = false;
 
