@@ -24,11 +24,20 @@ uint32_t make_fingerprint(uint64_t flow_hash) {
 
 }  // namespace
 
-FlowEvidence* FlowCache::find_answered_flow(const SessionKey& key) {
-  const uint64_t flow_hash = hash_session_key(hash_, key);
-  auto& bucket = buckets_[reduce_to_range(flow_hash, buckets_.size())].answered;
-  const size_t way = bucket.find_way({make_fingerprint(flow_hash), 0});
-  return way == kAnsweredWayCount ? nullptr : &bucket.get_evidence(way);
+void FlowCache::find_answered_ways(std::span<const SessionKey> keys) {
+  const std::span assignments = std::span(assignments_).first(keys.size());
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const uint64_t flow_hash = hash_session_key(hash_, keys[index]);
+    assignments[index].buckets = &buckets_[reduce_to_range(flow_hash, buckets_.size())];
+    assignments[index].identity.fingerprint = make_fingerprint(flow_hash);
+  }
+  for (const Assignment& assignment : assignments) prefetch_memory(&assignment.buckets->answered);
+  for (Assignment& assignment : assignments) {
+    auto& bucket = assignment.buckets->answered;
+    const size_t way = bucket.find_way(assignment.identity);
+    assignment.evidence = way == kAnsweredWayCount ? nullptr : &bucket.get_evidence(way);
+    if (assignment.evidence != nullptr) prefetch_memory(reinterpret_cast<const uint8_t*>(assignment.evidence + 1) - 1);
+  }
 }
 
 [[gnu::flatten]] void FlowCache::assign_ways(std::span<const FlowSummary> summaries, FlowTime now) {
@@ -46,10 +55,10 @@ FlowEvidence* FlowCache::find_answered_flow(const SessionKey& key) {
   }
   // A prefetch waits for its page walk, and only those of a loop that does nothing else are close enough to overlap.
   for (const Assignment& assignment : assignments) prefetch_memory(&assignment.buckets->unanswered);
-  for (size_t index = 0; index < summaries.size(); ++index) {
-    const auto* tags = reinterpret_cast<const uint8_t*>(&assignments[index].buckets->answered);
+  for (const Assignment& assignment : assignments) {
+    const auto* tags = reinterpret_cast<const uint8_t*>(&assignment.buckets->answered);
     prefetch_memory(tags);
-    prefetch_memory(tags + (summaries[index].is_outbound ? FlowBucket<kAnsweredWayCount>::kTagsSize / 2 : 0));
+    prefetch_memory(tags + FlowBucket<kAnsweredWayCount>::kTagsSize / 2);
   }
   for (size_t index = 0; index < summaries.size(); ++index) {
     assign_way(assignments[index], summaries[index], now);

@@ -26,8 +26,18 @@ class FlowCache {
 
   void prefault_memory() const { buckets_.prefault(); }
 
-  /// Returns null unless the cache holds the flow as answered.
-  FlowEvidence* find_answered_flow(const SessionKey& key);
+  /// Calls `visitor(key, evidence)` in order for those of `keys` that the cache holds as answered.
+  template <typename Visitor>
+  void visit_answered_flows(std::span<const SessionKey> keys, Visitor visitor) {
+    while (!keys.empty()) {
+      const auto batch = keys.first(std::min(kBatchSizeMax, keys.size()));
+      keys = keys.subspan(batch.size());
+      find_answered_ways(batch);
+      for (size_t index = 0; index < batch.size(); ++index) {
+        if (FlowEvidence* evidence = assignments_[index].evidence) visitor(batch[index], *evidence);
+      }
+    }
+  }
 
   /// Calls `visitor(summary, evidence, silence)` for each of `summaries` in order, with its flow's evidence advanced
   /// to `now`. `silence` is the FlowTime since the flow's previous summary, or 0 for its first. Some visits earlier, it
@@ -94,6 +104,8 @@ class FlowCache {
   /// take the way of an earlier one, so the assignments must be used in order.
   void assign_ways(std::span<const FlowSummary> summaries, FlowTime now);
   void assign_way(Assignment& assignment, const FlowSummary& summary, FlowTime now);
+  /// Sets the evidence of assignments_, to null for a flow that is not answered, and starts loading it.
+  void find_answered_ways(std::span<const SessionKey> keys);
 
   KeyedHash hash_;
   Counters& counters_;

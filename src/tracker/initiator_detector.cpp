@@ -6,10 +6,11 @@ namespace {
 constexpr double kBurstSeconds = 0.5;
 constexpr double kReserveFactor = 8;
 
-/// Returns null unless the flow's initiator is Initiator::kPresumedServer.
-FlowEvidence* find_presumed_flow(FlowCache& flows, const SessionKey& key) {
-  FlowEvidence* evidence = flows.find_answered_flow(key);
-  return evidence != nullptr && evidence->get_initiator() == Initiator::kPresumedServer ? evidence : nullptr;
+/// Calls `visitor(key, evidence)` for those of `keys` whose initiator is Initiator::kPresumedServer.
+void visit_presumed_flows(FlowCache& flows, std::span<const SessionKey> keys, auto visitor) {
+  flows.visit_answered_flows(keys, [&](const SessionKey& key, FlowEvidence& evidence) {
+    if (evidence.get_initiator() == Initiator::kPresumedServer) visitor(key, evidence);
+  });
 }
 
 }  // namespace
@@ -34,42 +35,37 @@ void InitiatorDetector::add_server_packet(const SessionKey& key, FlowEvidence& e
   }
 }
 
+void InitiatorDetector::refuse_request(FlowEvidence& evidence) {
+  evidence.set_initiator(Initiator::kUnknown);  // A retransmission tries again.
+  ++counters_[Counter::kExpectedRepliesRefused];
+}
+
 void InitiatorDetector::select_batch(FlowCache& flows, Instant read_time) {
   limiter_.refill_tokens(read_time);
+  due_keys_.clear();
   for (; !presumed_requests_.empty() && presumed_requests_.front().due_time <= read_time;
        presumed_requests_.pop_front()) {
-    const SessionKey& key = presumed_requests_.front().key;
-    FlowEvidence* evidence = find_presumed_flow(flows, key);
-    if (evidence == nullptr) continue;
-    if (!limiter_.try_take(DecayingCounters::get_index(key.server))) {
-      evidence->set_initiator(Initiator::kUnknown);  // A retransmission tries again.
-      ++counters_[Counter::kExpectedRepliesRefused];
-      continue;
-    }
-    batch_.push_back(key);
+    due_keys_.push_back(presumed_requests_.front().key);
   }
+  visit_presumed_flows(flows, due_keys_, [this](const SessionKey& key, FlowEvidence& evidence) {
+    if (limiter_.try_take(DecayingCounters::get_index(key.server))) return batch_.push_back(key);
+    refuse_request(evidence);
+  });
   pause_end_ = read_time + std::clamp(kPausePerFlow * (std::ssize(batch_) - 1), Duration{}, kPauseMax);
 }
 
 void InitiatorDetector::accept_batch(FlowCache& flows) {
-  for (const SessionKey& key : batch_) {
-    FlowEvidence* evidence = find_presumed_flow(flows, key);
-    if (evidence == nullptr) continue;
-    evidence->set_initiator(Initiator::kServer);
+  visit_presumed_flows(flows, batch_, [this](const SessionKey& key, FlowEvidence& evidence) {
+    evidence.set_initiator(Initiator::kServer);
     requests_.push_back(key);
-  }
+  });
   batch_.clear();
 }
 
 void InitiatorDetector::discard_presumed_requests(FlowCache& flows) {
   for (const PresumedRequest& request : presumed_requests_) batch_.push_back(request.key);
   presumed_requests_.clear();
-  for (const SessionKey& key : batch_) {
-    FlowEvidence* evidence = find_presumed_flow(flows, key);
-    if (evidence == nullptr) continue;
-    evidence->set_initiator(Initiator::kUnknown);  // A retransmission tries again.
-    ++counters_[Counter::kExpectedRepliesRefused];
-  }
+  visit_presumed_flows(flows, batch_, [this](const SessionKey&, FlowEvidence& evidence) { refuse_request(evidence); });
   batch_.clear();
 }
 

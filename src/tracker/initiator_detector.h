@@ -73,6 +73,7 @@ class InitiatorDetector {
   };
 
   void add_server_packet(const SessionKey& key, FlowEvidence& evidence, uint32_t silence, const Context& context);
+  void refuse_request(FlowEvidence& evidence);
   /// Moves the presumed requests that are due to batch_.
   void select_batch(FlowCache& flows, Instant read_time);
   void accept_batch(FlowCache& flows);
@@ -83,6 +84,7 @@ class InitiatorDetector {
   FairLimiter limiter_;
   Instant pause_end_;
   std::deque<PresumedRequest> presumed_requests_;
+  std::vector<SessionKey> due_keys_;
   std::vector<SessionKey> batch_;  ///< Waits for the barrier.
   std::vector<SessionKey> requests_;
   std::vector<SessionKey> taken_requests_;

@@ -31,6 +31,11 @@ Counter get_direction_counter(bool is_outbound) {
   return is_outbound ? Counter::kOutboundPackets : Counter::kInboundPackets;
 }
 
+/// Returns whether the UDP `summary` describes its payload by the PayloadChangeCache.
+bool needs_change_bit(const FlowSummary& summary, const rules::Profile& profile) {
+  return summary.is_outbound && !summary.has_token && profile.needs_repair();
+}
+
 }  // namespace
 
 std::span<FlowSummary> MirrorIntake::process_datagrams(std::span<const ByteView> datagrams, const rules::RuleSet* rules,
@@ -187,7 +192,6 @@ void MirrorIntake::select_candidates() {
     if (key.transport == Transport::kTcp) continue;
     if (candidate.service->profile->companion)
       address_index_.prefetch(address_index_.hash_pair(key.remote, key.server));
-    if (packet.is_outbound()) payload_changes_.prefetch_flow(hashed_keys_[candidate.index].hash);
   }
 }
 
@@ -254,7 +258,13 @@ void MirrorIntake::sample_sessions(SummaryShedder& shedder) {
         if (!record_closed_port_packet(candidate)) continue;
       }
       if (summarize_udp(packet, *service.profile, *summary)) {
-        if (shedder == nullptr) hash_payload(packet, hashed_keys_[candidate.index].hash, *service.profile, *summary);
+        const uint64_t flow_hash = hashed_keys_[candidate.index].hash;
+        if (needs_change_bit(*summary, *service.profile)) {
+          payload_changes_.prefetch_flow(flow_hash);
+          if (shedder == nullptr) unhashed_summaries_.emplace_back(candidate, summary);
+        } else if (shedder == nullptr) {
+          hash_payload(packet, flow_hash, *service.profile, *summary);
+        }
         ++summary;
       }
     }
@@ -265,11 +275,16 @@ void MirrorIntake::sample_sessions(SummaryShedder& shedder) {
       continue;
     }
     // The owner measures the rate of an active flow by its summaries, so the omitted packets get duplicates.
-    const auto marker = find_thinning_marker(datagrams[packet.datagram_index]);
-    if (marker && marker->omitted_count != 0 && summary != own_summary && !packet.is_outbound()) [[unlikely]] {
-      summary = std::fill_n(summary, marker->omitted_count, *own_summary);
+    const ByteView datagram = datagrams[packet.datagram_index];
+    if (has_thinning_marker(datagram) && summary != own_summary && !packet.is_outbound()) [[unlikely]] {
+      summary = std::fill_n(summary, find_thinning_marker(datagram)->omitted_count, *own_summary);
     }
   }
+  for (const auto& [candidate, outbound_summary] : unhashed_summaries_) {
+    hash_payload(packets_[candidate.index], hashed_keys_[candidate.index].hash, *candidate.service->profile,
+                 *outbound_summary);
+  }
+  unhashed_summaries_.clear();
   return {summaries_.data(), summary};
 }
 
@@ -353,7 +368,7 @@ inline bool MirrorIntake::summarize_udp(const MirroredPacket& packet, const rule
 
 inline void MirrorIntake::hash_payload(const MirroredPacket& packet, uint64_t flow_hash, const rules::Profile& profile,
                                        FlowSummary& summary) {
-  if (summary.is_outbound && (summary.has_token || !profile.needs_repair())) return;
+  if (summary.is_outbound && !needs_change_bit(summary, profile)) return;
   const ByteView payload(packet.payload, packet.captured_payload_length);
   summary.payload_hash = summary.is_outbound ? payload_changes_.compute_change_bit(
                                                    flow_hash, hash_payload_prefix(payload, packet.payload_length))

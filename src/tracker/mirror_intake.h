@@ -123,6 +123,8 @@ class MirrorIntake {
   size_t candidate_count_ = 0;
   std::array<Candidate, kBatchSizeMax> candidates_{};
   std::array<FlowSummary, kBatchSizeMax * (1 + thinning::kOmittedCountMax)> summaries_{};
+  /// Within summarize_candidates: the summaries whose entry of payload_changes_ is still being prefetched.
+  std::vector<std::pair<Candidate, FlowSummary*>> unhashed_summaries_;
   std::vector<SessionKey> requests_;
   std::vector<SessionKey> fragment_senders_;
 };

@@ -100,7 +100,8 @@ void SummaryCipher::seal_datagram(ByteView block, std::span<const uint64_t> numb
   header[1] = static_cast<uint8_t>(kind);
   std::memcpy(header + 2, nonce_.data(), kNonceSize);
   uint8_t* const body = header + kHeaderSize;
-  uint8_t* end = store_value(std::ranges::copy(block, body).out, uint8_t{0});
+  // GCC 12 compiles std::ranges::copy from constant bytes to a loop over single bytes.
+  uint8_t* end = store_value(std::copy_n(block.data(), block.size(), body), uint8_t{0});
   for (const uint64_t number : numbers) end = store_value(end, number);
   end = store_value(end, LinkTrailer{local_endpoint_hash_, static_cast<uint8_t>(numbers.size()), kLinkTrailerVersion});
   end = store_value(end, Trailer{0, kTrailerVersion, tick.value, hash_endpoint(destination)});

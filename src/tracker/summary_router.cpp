@@ -114,8 +114,12 @@ size_t SummaryRouter::resend_summaries(const SessionTable& table, Instant now, D
     const uint64_t owner_hash = summary.is_companion
                                     ? hash(key.is_ipv4() ? key.remote.low : key.remote.high, key.server.low)
                                     : hash_session_key(hash, key);
-    const size_t slot = owner_hash % kOwnerSlotCount;
-    *slots++ = static_cast<uint16_t>(slot);
+    *slots++ = static_cast<uint16_t>(owner_hash % kOwnerSlotCount);
+  }
+  // A loop of its own, because the address of each store depends on the previous owner, and loads wait for it.
+  slots = batch_slots_.data();
+  for (const FlowSummary& summary : summaries) {
+    const size_t slot = *slots++;
     add_delivery(summary, owners_[slot]);
     if (is_handover && previous_owners_[slot] != owners_[slot]) add_delivery(summary, previous_owners_[slot]);
   }

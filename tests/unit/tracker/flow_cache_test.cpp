@@ -35,6 +35,31 @@ TEST(FlowCache, KeepsFirstPacketsWhileTheAnswersLag) {
   EXPECT_EQ(lost_count, 0);
 }
 
+TEST(FlowCache, VisitsOnlyAnsweredFlowsInOrderAcrossBatches) {
+  Counters counters;
+  FlowCache cache(65536, HashKey{1}, counters);
+  std::vector<FlowSummary> summaries;
+  std::vector<SessionKey> keys;
+  std::vector<SessionKey> expected_keys;
+  for (uint32_t index = 0; index < 3 * FlowCache::kBatchSizeMax + 5; ++index) {
+    const SessionKey& key = keys.emplace_back(SessionKey{Address::from_ipv4(index), Address::from_ipv4(1)});
+    if (index % 3 != 0) summaries.push_back({.key = key, .is_outbound = index % 3 == 1});
+    if (index % 3 == 1) expected_keys.push_back(key);
+  }
+  const auto get_initiator = [](const SessionKey& key) {
+    return key.remote.low % 2 == 0 ? Initiator::kRemote : Initiator::kServer;
+  };
+  cache.visit_flows(summaries, {}, [&](const FlowSummary& summary, FlowEvidence& evidence, uint32_t /*silence*/) {
+    evidence.set_initiator(get_initiator(summary.key));
+  });
+  std::vector<SessionKey> visited_keys;
+  cache.visit_answered_flows(keys, [&](const SessionKey& key, const FlowEvidence& evidence) {
+    visited_keys.push_back(key);
+    EXPECT_EQ(evidence.get_initiator(), get_initiator(key));
+  });
+  EXPECT_EQ(visited_keys, expected_keys);
+}
+
 TEST(FlowCache, NewFlowDoesNotInheritTheConfirmationOfOneWithItsFingerprint) {
   const auto make_key = [](uint32_t remote) {
     return SessionKey{Address::from_ipv4(remote), Address::from_ipv4(1), 1, 1, Transport::kUdp};
