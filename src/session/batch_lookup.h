@@ -19,7 +19,7 @@ namespace seawall {
 /// journal/filter-path.md.
 class BatchLookup {
  public:
-  static constexpr size_t kKeyCountMax = 256;
+  static constexpr size_t kKeyCountMax = kFilteredKeyCountMax;
 
   // NOLINTNEXTLINE(*-member-init): the arrays are written before they are read
   BatchLookup(const SlotArray& slots, const LowPortIndex& low_ports, std::span<const HashedKey> keys,

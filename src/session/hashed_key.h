@@ -7,6 +7,10 @@
 
 namespace seawall {
 
+/// The most keys of a SessionTable::observe_hashed with ObserverMode::expects_misses. Few of them read a bucket, so
+/// it takes this many for their cache misses to overlap.
+inline constexpr size_t kFilteredKeyCountMax = 1024;
+
 /// A session key in the form that the table compares, with its hash. A packet loop makes it while the fields are still
 /// in registers, and can use the hash for its own tables too.
 struct HashedKey {

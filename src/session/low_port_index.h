@@ -11,8 +11,8 @@ namespace seawall {
 
 /// Counts the table's entries whose remote port is below 1024, by a hash of their remote address.
 ///
-/// Reflected floods come from such ports and players hardly ever do, so these 16 KiB answer most look-ups of such a
-/// flood without a cache miss. Many such entries cost only that gain, so the hash needs no key.
+/// Reflected floods come from such ports and players hardly ever do, so a bitmap of 512 bytes answers most look-ups of
+/// such a flood without a cache miss. Many such entries cost only that gain, so the hash needs no key.
 ///
 /// One thread writes: it counts an entry before it publishes the slot, and until it has emptied it. The slot's own
 /// release store orders the two, so accesses are relaxed.
@@ -20,7 +20,7 @@ class LowPortIndex {
  public:
   using Cell = uint32_t;
 
-  /// Every key with a higher port has this cell, whose count is never 0.
+  /// Every key with a higher port has this cell, for which may_contain is always true.
   static constexpr Cell kHighPortCell = 4096;
   /// No key has this cell, so a look-up with it finds nothing.
   static constexpr Cell kEmptyCell = kHighPortCell + 1;
@@ -33,24 +33,35 @@ class LowPortIndex {
     return std::min(cell | static_cast<Cell>(key.state.bits & kHighPortBits), kHighPortCell);
   }
 
-  LowPortIndex() { counts_[kHighPortCell] = 1; }
+  LowPortIndex() { set_bit(kHighPortCell); }
 
   /// Returns false only if no entry has `cell`.
-  bool may_contain(Cell cell) const { return counts_[cell].load(std::memory_order_relaxed) != 0; }
+  bool may_contain(Cell cell) const {
+    return (bitmap_[cell / 64].load(std::memory_order_relaxed) >> cell % 64 & 1) != 0;
+  }
 
   void add_entry(Cell cell) {
-    if (cell != kHighPortCell) counts_[cell].fetch_add(1, std::memory_order_relaxed);
+    if (cell != kHighPortCell && counts_[cell].fetch_add(1, std::memory_order_relaxed) == 0) set_bit(cell);
   }
   /// The count can be 0 only if the entry's key has been corrupted.
   void remove_entry(Cell cell) {
-    if (cell != kHighPortCell && may_contain(cell)) counts_[cell].fetch_sub(1, std::memory_order_relaxed);
+    if (cell != kHighPortCell && may_contain(cell) && counts_[cell].fetch_sub(1, std::memory_order_relaxed) == 1) {
+      clear_bit(cell);
+    }
   }
   void clear() {
-    for (Cell cell = 0; cell < kHighPortCell; ++cell) counts_[cell].store(0, std::memory_order_relaxed);
+    for (Cell cell = 0; cell < kHighPortCell; ++cell) {
+      if (counts_[cell].exchange(0, std::memory_order_relaxed) != 0) clear_bit(cell);
+    }
   }
 
  private:
-  std::array<std::atomic<uint32_t>, kEmptyCell + 1> counts_{};
+  void set_bit(Cell cell) { bitmap_[cell / 64].fetch_or(uint64_t{1} << cell % 64, std::memory_order_relaxed); }
+  void clear_bit(Cell cell) { bitmap_[cell / 64].fetch_and(~(uint64_t{1} << cell % 64), std::memory_order_relaxed); }
+
+  /// The cells whose count is not 0. Unlike the counts, it stays in a reader's cache between batches.
+  std::array<std::atomic<uint64_t>, kEmptyCell / 64 + 1> bitmap_{};
+  std::array<std::atomic<uint32_t>, kHighPortCell> counts_{};
 };
 
 }  // namespace seawall

@@ -14,8 +14,8 @@ namespace {
 
 constexpr uint64_t kStrongBits = SlotState::pack_proof(ProofLevel::kStrong);
 constexpr size_t kPrefetchDistance = 32;
-/// One in this many look-ups of an uncached session inserts it, so that keepalives displace few active players.
-constexpr uint32_t kInsertionPeriod = 8;
+/// One in this many look-ups of an uncached session makes it the candidate of its line, or inserts it if it is that.
+constexpr uint32_t kInsertionPeriod = 4;
 /// The cache is emptied once in this many ticks, long before a truncated active_until comes round again.
 constexpr uint32_t kTicksPerEpoch = 1 << 16;
 /// Enough windows to fill the cache three times. If it stays ineffective, it is tried again in every kRetryPeriod.
@@ -52,8 +52,9 @@ void SessionCache::observe_hashed(std::span<const HashedKey> keys, ObserverMode 
 }
 
 void SessionCache::observe_in_table(std::span<const HashedKey> keys, ObserverMode mode, std::span<SessionHit> hits) {
-  for (size_t first = 0; first < keys.size(); first += SessionTable::kHashedKeyCountMax) {
-    const size_t count = std::min(keys.size() - first, SessionTable::kHashedKeyCountMax);
+  const size_t part_size = mode.expects_misses ? kFilteredKeyCountMax : SessionTable::kHashedKeyCountMax;
+  for (size_t first = 0; first < keys.size(); first += part_size) {
+    const size_t count = std::min(keys.size() - first, part_size);
     table_.observe_hashed(keys.subspan(first, count), mode, hits.subspan(first));
   }
 }
@@ -116,7 +117,10 @@ void SessionCache::observe_through_cache(std::span<const HashedKey> keys, Observ
   }
   size_t position = insertion_offset_;
   for (; position < uncached_count; position += kInsertionPeriod) {
-    if (uncached_hits_[position].proof == ProofLevel::kStrong) insert_copy(uncached_keys_[position], active_until_min);
+    if (uncached_hits_[position].proof != ProofLevel::kStrong) continue;
+    const HashedKey& key = uncached_keys_[position];
+    const auto fingerprint = static_cast<uint8_t>(key.hash);
+    if (std::exchange(candidates_[get_line_index(key)], fingerprint) == fingerprint) insert_copy(key, active_until_min);
   }
   insertion_offset_ = position - uncached_count;
 }

@@ -53,6 +53,9 @@ class SessionCache {
 
   SessionTable& table_;
   HugeArray<Line> lines_{kLineCount};
+  /// For each line, a fingerprint of its last sampled uncached session. Only a session that is sampled twice in a row
+  /// is inserted, so the keepalives of idle sessions displace no active player.
+  std::array<uint8_t, kLineCount> candidates_{};
   uint64_t generation_ = 0;
   uint32_t tick_epoch_ = 0;
   size_t insertion_offset_ = 0;  ///< Of the next uncached key to insert.

@@ -145,7 +145,7 @@ class SessionTable {
 
   /// Looks up `keys` with pipelined prefetching, fills `hits` and sets the dirty bits that `mode` demands.
   void observe(std::span<const SessionKey> keys, ObserverMode mode, std::span<SessionHit> hits);
-  /// The same for up to kHashedKeyCountMax keys that the caller has hashed with get_key_hash().
+  /// The same for keys hashed with get_key_hash(): up to kHashedKeyCountMax, or kFilteredKeyCountMax in its mode.
   void observe_hashed(std::span<const HashedKey> keys, ObserverMode mode, std::span<SessionHit> hits);
   static constexpr size_t kHashedKeyCountMax = 256;
   const KeyedHash& get_key_hash() const;

@@ -11,8 +11,9 @@ namespace {
 /// Calls `visit(offset, hashed_keys)` for each part of `keys` that one BatchLookup takes.
 template <typename Visit>
 void visit_hashed_keys(const KeyedHash& table_hash, std::span<const SessionKey> keys, Visit visit) {
-  const KeyedHash hash = table_hash;                             // A copy, which the stores below cannot alias.
-  std::array<HashedKey, BatchLookup::kKeyCountMax> hashed_keys;  // NOLINT(*-member-init): written before it is read
+  const KeyedHash hash = table_hash;  // A copy, which the stores below cannot alias.
+  std::array<HashedKey, SessionTable::kHashedKeyCountMax>
+      hashed_keys;  // NOLINT(*-member-init): written before it is read
   for (size_t offset = 0; offset < keys.size(); offset += hashed_keys.size()) {
     HashedKey* hashed_end = hashed_keys.data();
     for (const SessionKey& key : keys.subspan(offset, std::min(hashed_keys.size(), keys.size() - offset))) {
@@ -66,8 +67,7 @@ void SessionTable::observe(std::span<const SessionKey> keys, ObserverMode mode, 
 }
 
 void SessionTable::observe_hashed(std::span<const HashedKey> keys, ObserverMode mode, std::span<SessionHit> hits) {
-  static_assert(kHashedKeyCountMax == BatchLookup::kKeyCountMax);
-  SEAWALL_ASSERT(keys.size() <= kHashedKeyCountMax);
+  SEAWALL_ASSERT(keys.size() <= (mode.expects_misses ? kFilteredKeyCountMax : kHashedKeyCountMax));
   Implementation& table = *implementation_;
   const ExpiryClock clock = table.load_clock();
   const int32_t margin_ticks = mode.mark_all ? INT32_MAX : mode.margin_ticks;
@@ -78,7 +78,7 @@ void SessionTable::observe_hashed(std::span<const HashedKey> keys, ObserverMode 
     Slot* slot;
     uint64_t state_bits;
   };
-  std::array<DirtyMatch, kHashedKeyCountMax> dirty_matches;  // NOLINT(*-member-init): written before it is read
+  std::array<DirtyMatch, kFilteredKeyCountMax> dirty_matches;  // NOLINT(*-member-init): written before it is read
   size_t dirty_count = 0;
   BatchLookup(table.slots, table.low_ports, keys,
               mode.expects_misses && table.key_filter.is_enabled() ? &table.key_filter : nullptr)

@@ -106,8 +106,6 @@ Tick FlowAdmission::get_tick() {
   }
   if (charger_.is_site_contended()) {
     for (const Candidate* candidate : undecided) state_.attempt_sketch.prefetch(candidate->flow_hash);
-  } else {
-    for (const Candidate* candidate : undecided) state_.entry_prefilter.prefetch(candidate->flow_hash);
   }
   for (const Candidate* candidate : undecided) {
     BudgetTable::prefetch(candidate->budget);
@@ -125,6 +123,19 @@ Tick FlowAdmission::get_tick() {
   for (Candidate* candidate : undecided) admit_packet(*candidate);
   for (Candidate* candidate : possibly_hinted) try_admit_by_entry(*candidate);
   if (look_up_count_ != 0) look_up_sources();
+  flush_prefilter_inserts();
+}
+
+void FlowAdmission::flush_prefilter_inserts() {
+  const EntryPrefilter& prefilter = state_.entry_prefilter;
+  for (const PrefilterInsert& insert : prefilter_inserts_) prefilter.prefetch(insert.flow_hash);
+  for (const auto& [flow_hash, lifetime] : prefilter_inserts_) prefilter.insert_flow(flow_hash, cache_time_, lifetime);
+  prefilter_inserts_.clear();
+}
+
+void FlowAdmission::insert_provisional_entry(uint64_t flow_hash, FlowCache::Entry entry) {
+  state_.flow_cache.locate_flow(flow_hash).insert_entry(entry, cache_time_);
+  prefilter_inserts_.push_back({flow_hash, EntryPrefilter::kNewFlowLifetime});
 }
 
 bool FlowAdmission::classify_candidate(Candidate& candidate) {
@@ -253,7 +264,7 @@ void FlowAdmission::cache_refusal(const Candidate& candidate) {
       candidate.flow.touch_entry(cache_time_, renewal, [&] { return try_charge_renewal(candidate.packet->source); });
   if (!entry) return false;
   if (!has_quorum_ || entry->kind == FlowCache::EntryKind::kProvisional) {
-    state_.entry_prefilter.insert_flow(candidate.flow_hash, cache_time_);
+    prefilter_inserts_.push_back({candidate.flow_hash, FlowCache::kProvisionalLifetime});
     if (entry->kind != FlowCache::EntryKind::kProvisional)
       state_.hint_prefilter.insert_flow(candidate.flow_hash, cache_time_);
   }
@@ -349,7 +360,7 @@ bool FlowAdmission::try_charge_renewal(const Address& source) {
   }
   for (const SourceLookUp& look_up : look_ups) {
     index.prefetch(look_up.pair_hash);
-    index.prefetch(look_up.remote_hash);
+    if (look_up.remote_hash != 0) index.prefetch(look_up.remote_hash);
     if (has_contacted_pairs) state_.contacted_pairs.prefetch(look_up.pair_hash);
     state_.allowances.prefetch(look_up.allowance_hash);
   }
@@ -443,12 +454,11 @@ Reason FlowAdmission::admit_with_rank(Candidate& candidate, Rank rank, bool has_
   rank = std::min(rank, Rank::kOverAllowance);
   // A real client's bare ACK answers a segment of the server, so a tracker needs no further packet.
   if (candidate.traffic_class == TrafficClass::kOutOfState && (packet.payload_length != 0 || !has_quorum_)) {
-    state_.insert_entry(candidate.flow_hash,
-                        {.rank = rank,
-                         .load_level = candidate.load_level,
-                         .packet_count = FlowCache::kHandshakePacketCount - kAdoptionPacketCount,
-                         .is_out_of_state = true},
-                        cache_time_);
+    insert_provisional_entry(candidate.flow_hash,
+                             {.rank = rank,
+                              .load_level = candidate.load_level,
+                              .packet_count = FlowCache::kHandshakePacketCount - kAdoptionPacketCount,
+                              .is_out_of_state = true});
   }
   if (!starts_flow(candidate.traffic_class)) return;
   if (const uint32_t count = state_.count_unused_answers(packet, cache_time_); count != 0) {
@@ -461,7 +471,7 @@ Reason FlowAdmission::admit_with_rank(Candidate& candidate, Rank rank, bool has_
     join_sampler_.add_flow(make_inbound_key(*candidate.packet), candidate.port_hash,
                            candidate.is_load_level_lowered ? 8 : 1);
   }
-  state_.insert_entry(candidate.flow_hash, {.rank = rank, .load_level = candidate.load_level}, cache_time_);
+  insert_provisional_entry(candidate.flow_hash, {.rank = rank, .load_level = candidate.load_level});
 }
 
 bool FlowAdmission::meter_packets(const Packet& packet, const rules::ServerLimits& limits, uint64_t hash,

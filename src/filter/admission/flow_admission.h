@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <boost/container/static_vector.hpp>
 #include <optional>
 #include <span>
 
@@ -62,6 +63,11 @@ class FlowAdmission {
     uint64_t allowance_hash;
   };
 
+  struct PrefilterInsert {
+    uint64_t flow_hash;
+    FlowCache::Time lifetime;
+  };
+
   uint64_t hash_pair(const Packet& packet) const {
     return state_.address_index.hash_pair(packet.source, packet.destination);
   }
@@ -100,6 +106,8 @@ class FlowAdmission {
   /// Returns whether the attempt passed without contention. Its provisional flow then has `flow_rank`.
   bool try_admit_unranked(Candidate& candidate, Rank flow_rank = Rank::kFirstAttempt);
   void record_admission(const Candidate& candidate, Rank rank);
+  void insert_provisional_entry(uint64_t flow_hash, FlowCache::Entry entry);
+  void flush_prefilter_inserts();
   /// Meters `count` packets like `packet` under `hash`. Returns whether that flow or address exceeds the guaranteed
   /// rate of `limits`.
   bool meter_packets(const Packet& packet, const rules::ServerLimits& limits, uint64_t hash, uint32_t count = 1);
@@ -128,6 +136,9 @@ class FlowAdmission {
   size_t new_flow_count_ = 0;
   std::array<SourceLookUp, kCandidateCountMax> look_ups_{};
   std::array<Hint, kCandidateCountMax> new_flows_{};
+  /// For SharedState::entry_prefilter. Most of a flood needs none, so their lines are prefetched after the decisions.
+  /// A candidate adds one for each of its two try_admit_by_entry, and one for its admission.
+  boost::container::static_vector<PrefilterInsert, 3 * kCandidateCountMax> prefilter_inserts_;
 };
 
 }  // namespace seawall::filter

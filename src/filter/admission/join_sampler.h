@@ -17,11 +17,13 @@ class JoinSampler {
 
   void credit_joins(const SharedState& state, const BatchContext& context) {
     now_ = context.now;
-    if (!flows_.empty() && flows_.front().due_time <= now_) credit_due_joins(state, context.filters_in_use);
+    if (now_ >= next_look_up_time_ && has_due_flow()) credit_due_joins(state, context.filters_in_use);
   }
 
  private:
   static constexpr Duration kDelay = std::chrono::milliseconds(500);
+  /// Due flows accumulate for this long, so that the cache misses of their look-ups overlap.
+  static constexpr Duration kLookUpInterval = std::chrono::milliseconds(10);
   static constexpr size_t kLookUpsPerBatch = 64;
 
   struct AdmittedFlow {
@@ -30,6 +32,8 @@ class JoinSampler {
     Instant due_time;
     uint32_t join_count;
   };
+
+  bool has_due_flow() const { return !flows_.empty() && flows_.front().due_time <= now_; }
 
   [[gnu::noinline]] void credit_due_joins(const SharedState& state, uint32_t filters_in_use) {
     std::array<SessionKey, kLookUpsPerBatch> keys;
@@ -44,10 +48,12 @@ class JoinSampler {
                                   JoinCreditTable::to_epoch(now_));
     }
     flows_.erase_begin(count);
+    if (!has_due_flow()) next_look_up_time_ = now_ + kLookUpInterval;
   }
 
   boost::circular_buffer<AdmittedFlow> flows_{8192};
   Instant now_;
+  Instant next_look_up_time_;
 };
 
 }  // namespace seawall::filter

@@ -1,3 +1,4 @@
+#include <random>
 #include <thread>
 
 #include "packet/parser.h"
@@ -25,6 +26,35 @@ PacketSpec answer_challenge(TestFilter& test, const PacketSpec& syn) {
       make_tcp(challenge.destination, challenge.destination_port, kTcpRst, challenge.source, challenge.source_port);
   answer.tcp_sequence = challenge.get_tcp_acknowledgement();
   return answer;
+}
+
+TEST(Batch, ListsAndCountsItsVerdictsAtEverySize) {
+  TestFilter test("[[protected]]\nprefix = '192.0.2.0/24'\nmode = 'observe'\nservices = ['udp/1']\n");
+  test.add_session(make_udp(kPlayer, 5000));
+  flood_with_syns(test);
+  std::mt19937 random(1);
+  size_t challenged_count = 0;
+  const Verdict observed{.reason = Reason::kClosedPort, .is_observed = true};
+  uint64_t observed_count = 0;
+  for (size_t size = 1; size <= 40; ++size) {
+    std::vector<Bytes> datagrams;
+    for (size_t index = 0; index < size; ++index) {
+      const std::array specs{make_udp(kPlayer, 5000), make_spoofed_syn(random() % 1'000'000 + 1'000'000),
+                             make_udp(kPlayer, 5000, kServer, 80), make_udp(kPlayer, 5000, parse_address("192.0.2.1"))};
+      datagrams.push_back(build_datagram(specs[random() % specs.size()]));
+    }
+    const std::vector<ByteView> views(datagrams.begin(), datagrams.end());
+    const std::span<const Verdict> verdicts = test.filter.classify_batch(views, test.context);
+    std::map<Disposition, std::vector<uint32_t>> expected;
+    for (uint32_t index = 0; index < size; ++index) expected[verdicts[index].get_disposition()].push_back(index);
+    EXPECT_TRUE(std::ranges::equal(test.filter.get_forwarded_indexes(), expected[Disposition::kForward])) << size;
+    EXPECT_TRUE(std::ranges::equal(test.filter.get_challenged_indexes(), expected[Disposition::kChallenge])) << size;
+    challenged_count += expected[Disposition::kChallenge].size();
+    observed_count += std::ranges::count(verdicts, observed);
+  }
+  EXPECT_GT(challenged_count, 100);
+  EXPECT_GT(observed_count, 100);
+  EXPECT_EQ(test.filter.get_verdict_counters().get_packet_count(observed), observed_count);
 }
 
 TEST(Budgets, AreDividedAmongTheFiltersInUse) {

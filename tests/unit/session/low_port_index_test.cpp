@@ -23,7 +23,9 @@ TEST(LowPortIndex, RulesOutOnlyLowPortsOfAddressesWithoutAnEntry) {
   index.remove_entry(get_cell(123));
   EXPECT_FALSE(index.may_contain(get_cell(123)));
   index.remove_entry(get_cell(1024));
+  index.add_entry(get_cell(53));
   index.clear();
+  EXPECT_FALSE(index.may_contain(get_cell(53)));
   EXPECT_TRUE(index.may_contain(get_cell(1024)));
 }
 

@@ -77,6 +77,47 @@ TEST_F(SessionCacheTest, CachesOnlyStrongSessions) {
   EXPECT_LE(cached_count, 600);
 }
 
+TEST(SessionCache, KeepalivesDisplaceNoActivePlayer) {
+  constexpr uint32_t kSessionCount = 1'000'000;
+  constexpr uint32_t kPlayerCount = 500;
+  constexpr Tick kTick{1000};
+  SessionTable table({.max_sessions = kSessionCount});
+  table.set_clock(make_test_clock(kTick, kTimeoutTicks));
+  std::vector<SessionEntry> entries;
+  entries.reserve(kSessionCount);
+  for (uint32_t index = 0; index < kSessionCount; ++index) {
+    entries.push_back({make_test_key(index), {kTick + 10, ProofLevel::kStrong}});
+  }
+  table.merge(entries, true);
+  SessionCache cache(table);
+  // Returns the number of cached keys among the players and `idle_count` sessions from `first_idle_index`.
+  const auto observe_sessions = [&](uint32_t first_idle_index, uint32_t idle_count) {
+    std::vector<HashedKey> keys(kPlayerCount + idle_count);
+    for (uint32_t index = 0; index < keys.size(); ++index) {
+      const SessionKey& key = entries[index < kPlayerCount ? index : first_idle_index + index - kPlayerCount].key;
+      keys[index].assign_key(table.get_key_hash(), key, key.remote, key.server);
+    }
+    std::vector<SessionHit> hits(keys.size());
+    const uint64_t previous_count = cache.get_cached_count();
+    cache.observe_hashed(keys, {}, hits);
+    return cache.get_cached_count() - previous_count;
+  };
+  // An odd batch size, so that the sampling reaches every player.
+  constexpr uint32_t kIdleCount = 499;
+  uint32_t first_idle_index = kPlayerCount;
+  for (; first_idle_index < kSessionCount / 2; first_idle_index += kIdleCount) {
+    observe_sessions(first_idle_index, kIdleCount);
+  }
+  uint64_t cached_count = 0;
+  for (uint32_t index = first_idle_index; index + kIdleCount < kSessionCount; index += kIdleCount) {
+    ASSERT_EQ(observe_sessions(index, kIdleCount), kPlayerCount);
+  }
+  for (uint32_t batch = 0; batch < 100; ++batch) {
+    cached_count += observe_sessions(first_idle_index + batch * kIdleCount, kIdleCount) - kPlayerCount;
+  }
+  EXPECT_LT(cached_count, 100 * kIdleCount / 100) << "over 1% of the idle sessions were inserted";
+}
+
 TEST_F(SessionCacheTest, IsBypassedInAFlood) {
   merge_sessions(kKeyCount / 10, {tick + 10, ProofLevel::kStrong});
   EXPECT_EQ(fill_cache(), 0);
