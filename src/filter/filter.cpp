@@ -51,6 +51,7 @@ std::span<const Verdict> Filter::classify_batch(std::span<const ByteView> datagr
     block_sessions(rules);
     if (rules.get_customer_rules() != nullptr) customer_screen_.screen_hits(context);
     cap_sessions(rules);
+    if (batch_.has_portless_packets) remove_unmatchable_misses(rules);
     AdmissibleMisses admissible;
     IndexList unscreened;
     screen_misses(batch_, rules, rule_counters_, state_.source_gate, context.now, admissible, unscreened);

@@ -70,7 +70,7 @@ class Filter {
   /// the FragmentBuffer holds it.
   template <typename Visit>
   void visit_session_fragments(Visit&& visit) const {
-    for (size_t index = 0; index < batch_.datagrams.size(); ++index) {
+    for (const size_t index : batch_.hits) {
       if (batch_.headers[index].fragment == Fragment::kFirst && batch_.verdicts[index].reason == Reason::kEstablished)
         visit(batch_.datagrams[index]);
     }
@@ -129,6 +129,8 @@ class Filter {
 
   void block_sessions(const rules::RuleSet& rules);
   void cap_sessions(const rules::RuleSet& rules);
+  /// Removes the invalid datagrams from the misses, with their verdict, and the later fragments, for hold_fragments.
+  void remove_unmatchable_misses(const rules::RuleSet& rules);
   /// Applies check_addresses and all rules to `indexes`, and appends the undecided ones to `admissible`.
   void match_rules(const IndexList& indexes, const BatchContext& context, AdmissibleMisses& admissible);
   void admit_misses(const AdmissibleMisses& admissible, const rules::RuleSet& rules);
@@ -139,8 +141,7 @@ class Filter {
 
   // The parts of match_rules. They work on undecided_.
 
-  /// Gives invalid datagrams their verdict, and omits later fragments.
-  void parse_datagrams(const IndexList& indexes, const rules::RuleSet& rules);
+  void parse_datagrams(const IndexList& indexes);
   void check_addresses(const rules::RuleSet& rules);
   void apply_block_rules(const rules::RuleSet& rules);
   void apply_rules(const BatchContext& context);
@@ -152,10 +153,10 @@ class Filter {
   /// Passes the batch's fragments through the FragmentBuffer, and returns the verdicts of the rebuilt batch.
   std::span<const Verdict> hold_fragments(const BatchContext& context);
   /// Applies what needs no first fragment.
-  Verdict classify_later_fragment(const Packet& packet, const rules::RuleSet& rules);
+  void classify_later_fragments(const rules::RuleSet& rules);
   /// Returns whether the FragmentBuffer has taken the fragment, whose verdict is to forward it. Appends the
   /// fragments that leave the buffer to fragment_groups_.
-  bool try_hold_fragment(size_t index, const Packet& packet, const BatchContext& context);
+  bool try_hold_fragment(size_t index, const FragmentSummary& summary, const BatchContext& context);
   void append_packet(ByteView datagram, uint64_t flow_hash, const PacketHeader& header, Verdict verdict);
   void append_groups(std::span<FragmentGroup> groups, const BatchContext& context);
   /// Returns the verdict of the group's later fragments.

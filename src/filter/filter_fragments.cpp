@@ -1,5 +1,6 @@
 // The part of Filter that passes fragments into and out of the FragmentBuffer.
 #include "filter/filter.h"
+#include "filter/prefetch_pipeline.h"
 #include "packet/fragment.h"
 #include "packet/parser.h"
 
@@ -9,12 +10,12 @@ namespace {
 /// A fragment with a lower TTL might expire behind the filter, and leave its datagram incomplete at the server.
 constexpr uint8_t kFragmentTtlMin = 4;
 
-IndexList find_forwarded_fragments(const PacketBatch& batch) {
+IndexList find_forwarded_fragments(const PacketBatch& batch, auto is_selected) {
   IndexList indexes;
   uint16_t* end = indexes.get_end();
   for (size_t index = 0; index < batch.datagrams.size(); ++index) {
     *end = static_cast<uint16_t>(index);
-    end += to_opaque_count(batch.headers[index].fragment != Fragment::kNone) &
+    end += to_opaque_count(is_selected(batch.headers[index].fragment)) &
            to_opaque_count(batch.verdicts[index].is_forwarded());
   }
   indexes.set_end(end);
@@ -25,26 +26,29 @@ IndexList find_forwarded_fragments(const PacketBatch& batch) {
 
 std::span<const Verdict> Filter::hold_fragments(const BatchContext& context) {
   rebuilt_batch_.clear();
-  const IndexList fragments = find_forwarded_fragments(batch_);
-  for (const size_t index : fragments) {
+  if (context.rules != nullptr && !context.local_bypass) classify_later_fragments(*context.rules);
+  const FragmentBuffer& buffer = state_.fragment_buffer;
+  const auto summarize_fragment = [&](size_t index) __attribute__((always_inline)) {
     const auto [source, destination] = batch_.get_addresses(index);
-    state_.address_index.prefetch(state_.address_index.hash_pair(source, destination));
-  }
+    FragmentSummary summary = buffer.hash_fragment(source, destination, batch_.get_destination_port(index));
+    summary.is_first = batch_.headers[index].fragment == Fragment::kFirst;
+    summary.reason = batch_.verdicts[index].reason;
+    summary.is_overloaded = context.overload_level != OverloadLevel::kNone;
+    return summary;
+  };
   size_t copied_count = 0;
-  for (const size_t index : fragments) {
-    Verdict& verdict = batch_.verdicts[index];
-    Packet packet{};
-    parse_datagram(batch_.datagrams[index], packet);
-    if (context.rules != nullptr && !context.local_bypass && packet.fragment == Fragment::kLater) {
-      verdict = classify_later_fragment(packet, *context.rules);
-    }
-    if (!context.holds_fragments || !verdict.is_forwarded()) continue;
+  const auto hold_fragment = [&](size_t index, const FragmentSummary& summary) {
     fragment_groups_.clear();
-    const bool is_held = try_hold_fragment(index, packet, context);
-    if (!is_held && fragment_groups_.empty()) continue;
+    const bool is_held = try_hold_fragment(index, summary, context);
+    if (!is_held && fragment_groups_.empty()) return;
     rebuilt_batch_.append_range(batch_, copied_count, index);
     copied_count = index + (is_held ? 1 : 0);
     append_groups(fragment_groups_, context);
+  };
+  if (context.holds_fragments) {
+    visit_with_prefetch(
+        find_forwarded_fragments(batch_, [](Fragment fragment) { return fragment != Fragment::kNone; }),
+        summarize_fragment, [&](const FragmentSummary& summary) { buffer.prefetch_budgets(summary); }, hold_fragment);
   }
   rebuilt_batch_.append_range(batch_, copied_count, batch_.datagrams.size());
   return finish_rebuilt_batch();
@@ -68,21 +72,39 @@ std::span<const Verdict> Filter::classify_fragment_groups(std::span<FragmentGrou
   return finish_rebuilt_batch();
 }
 
-Verdict Filter::classify_later_fragment(const Packet& packet, const rules::RuleSet& rules) {
-  const rules::CompiledPrefix* prefix = rules.find_prefix(packet.destination);
-  if (prefix == nullptr) return {Reason::kNotProtected};
-  if (const auto rule_index = rules.find_block_rule(packet); rule_index && prefix->mode != rules::Mode::kBypass) {
-    rule_counters_.count_match(*rule_index);
-    return apply_mode({.reason = Reason::kBlockRule, .rule_index = static_cast<uint16_t>(*rule_index)}, prefix);
+[[gnu::noinline]] void Filter::classify_later_fragments(const rules::RuleSet& rules) {
+  const auto is_later = [](Fragment fragment) { return fragment == Fragment::kLater; };
+  for (const size_t index : find_forwarded_fragments(batch_, is_later)) {
+    const rules::CompiledPrefix* prefix = rules.find_prefix(batch_.get_addresses(index).second);
+    Verdict verdict{prefix == nullptr ? Reason::kNotProtected : Reason::kFragment};
+    if (rules.has_block_rules() && prefix != nullptr && prefix->mode != rules::Mode::kBypass) {
+      Packet packet{};
+      parse_datagram(batch_.datagrams[index], packet);
+      if (const auto rule_index = rules.find_block_rule(packet)) {
+        rule_counters_.count_match(*rule_index);
+        verdict = {.reason = Reason::kBlockRule, .rule_index = static_cast<uint16_t>(*rule_index)};
+      }
+    }
+    batch_.verdicts[index] = apply_mode(verdict, prefix);
   }
-  return apply_mode({Reason::kFragment}, prefix);
 }
 
-bool Filter::try_hold_fragment(size_t index, const Packet& packet, const BatchContext& context) {
+inline bool Filter::try_hold_fragment(size_t index, const FragmentSummary& summary, const BatchContext& context) {
   Verdict& verdict = batch_.verdicts[index];
   // In another mode the fragment passes at once. The buffer still records it, because the mode may change.
-  const rules::CompiledPrefix* prefix = context.local_bypass ? nullptr : context.rules->find_prefix(packet.destination);
-  const bool is_held = !context.local_bypass && (prefix == nullptr || prefix->mode == rules::Mode::kEnforce);
+  const auto is_enforced_at = [&rules = context.rules](const Address& destination) {
+    const rules::CompiledPrefix* prefix = rules->find_prefix(destination);
+    return prefix == nullptr || prefix->mode == rules::Mode::kEnforce;
+  };
+  const bool is_held = !context.local_bypass &&
+                       (context.rules->is_enforced_everywhere() || is_enforced_at(batch_.get_addresses(index).second));
+  const FragmentBuffer::Charge charge = state_.fragment_buffer.charge_fragment(summary, context.now);
+  if (charge.outcome == FragmentBuffer::Charge::Outcome::kRefused) [[likely]] {
+    if (is_held) verdict = {Reason::kUnrelatedFragment};
+    return false;
+  }
+  Packet packet{};
+  parse_datagram(batch_.datagrams[index], packet);
   if (is_held && packet.ttl < kFragmentTtlMin) {
     verdict = {Reason::kUnrelatedFragment};
     return false;
@@ -96,9 +118,9 @@ bool Filter::try_hold_fragment(size_t index, const Packet& packet, const BatchCo
              packet.destination_port,
              packet.protocol};
   }
-  const bool is_accepted = state_.fragment_buffer.add_fragment(
-      read_fragment_header(packet), is_held ? batch_.datagrams[index] : ByteView(), first, context.next_hop,
-      context.overload_level != OverloadLevel::kNone, context.now, fragment_groups_);
+  const bool is_accepted = state_.fragment_buffer.add_fragment(summary, charge, read_fragment_header(packet),
+                                                               is_held ? batch_.datagrams[index] : ByteView(), first,
+                                                               context.next_hop, context.now, fragment_groups_);
   if (is_held && !is_accepted) verdict = {Reason::kUnrelatedFragment};
   return is_held && is_accepted;
 }

@@ -38,7 +38,7 @@ void Filter::block_sessions(const rules::RuleSet& rules) {
   IndexList suspects;
   screen_hits(batch_, rules, suspects);
   if (suspects.empty()) return;
-  parse_datagrams(suspects, rules);
+  parse_datagrams(suspects);
   apply_block_rules(rules);
   if (undecided_count_ == suspects.size()) return;
   batch_.hits.remove_if([this](size_t index) { return batch_.verdicts[index].reason != Reason::kEstablished; });
@@ -46,7 +46,7 @@ void Filter::block_sessions(const rules::RuleSet& rules) {
 
 void Filter::match_rules(const IndexList& indexes, const BatchContext& context, AdmissibleMisses& admissible) {
   const rules::RuleSet& rules = *context.rules;
-  parse_datagrams(indexes, rules);
+  parse_datagrams(indexes);
   check_addresses(rules);
   apply_block_rules(rules);
   apply_rules(context);
@@ -54,22 +54,28 @@ void Filter::match_rules(const IndexList& indexes, const BatchContext& context, 
     admissible.append(batch_, get_state(*packet).index);
 }
 
-void Filter::parse_datagrams(const IndexList& indexes, const rules::RuleSet& rules) {
-  size_t count = 0;
-  for (const uint16_t index : indexes) {
-    if (batch_.headers[index].fragment == Fragment::kLater) continue;
-    PacketState& packet = packets_[count];
-    packet.index = index;
-    const ParseResult result = parse_datagram(batch_.datagrams[index], packet);
-    if (result == ParseResult::kOk) [[likely]] {
-      undecided_[count++] = &packet;
-      continue;
-    }
-    set_verdict(packet, apply_mode({result == ParseResult::kNotIp ? Reason::kNotIp : Reason::kMalformed},
-                                   result == ParseResult::kMalformedTransport ? rules.find_prefix(packet.destination)
-                                                                              : nullptr));
+[[gnu::noinline]] void Filter::remove_unmatchable_misses(const rules::RuleSet& rules) {
+  IndexList invalid;
+  batch_.misses.move_if(invalid, [this](size_t index) { return !batch_.headers[index].is_valid(); });
+  if (batch_.has_fragments) {
+    batch_.misses.remove_if([this](size_t index) { return batch_.headers[index].fragment == Fragment::kLater; });
   }
-  undecided_count_ = count;
+  for (const size_t index : invalid) {
+    const ParseResult result = batch_.headers[index].parse_result;
+    const bool has_mode = !rules.is_enforced_everywhere() && result == ParseResult::kMalformedTransport;
+    batch_.verdicts[index] = apply_mode({result == ParseResult::kNotIp ? Reason::kNotIp : Reason::kMalformed},
+                                        has_mode ? rules.find_prefix(batch_.get_addresses(index).second) : nullptr);
+  }
+}
+
+void Filter::parse_datagrams(const IndexList& indexes) {
+  for (size_t position = 0; position < indexes.size(); ++position) {
+    PacketState& packet = packets_[position];
+    packet.index = indexes[position];
+    parse_datagram(batch_.datagrams[packet.index], packet);
+    undecided_[position] = &packet;
+  }
+  undecided_count_ = indexes.size();
 }
 
 [[gnu::flatten]] void Filter::check_addresses(const rules::RuleSet& rules) {

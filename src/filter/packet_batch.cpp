@@ -27,6 +27,12 @@ unsigned find_misses(const SessionHit* results) {
   return _mm_movemask_epi8(_mm_packs_epi16(_mm_cmpeq_epi16(proofs, _mm_setzero_si128()), _mm_setzero_si128()));
 }
 
+/// Only orders the parser's work, so it need not be exact.
+bool may_be_later_ipv4_fragment(ByteView datagram) {
+  constexpr size_t kFieldOffset = kPlainIpOffset + 6;
+  return datagram.size() >= kFieldOffset + 2 && (load_big_endian_16(&datagram[kFieldOffset]) & 0x1fff) != 0;
+}
+
 }  // namespace
 
 void PacketBatch::read_datagrams(std::span<const ByteView> input, const KeyedHash& table_hash,
@@ -89,38 +95,59 @@ void PacketBatch::read_datagrams(std::span<const ByteView> input, const KeyedHas
                                                                        const KeyedHash& table_hash,
                                                                        const HeaderScreen& screen) {
   const KeyedHash hash = table_hash;  // A copy, which the stores below cannot alias.
+  IndexList unusual;
   for (const size_t index : indexes) {
     const ByteView datagram = datagrams[index];
     const auto store = [&](const Packet& packet) __attribute__((always_inline)) {
       store_packet(index, datagram.data(), packet, hash, screen);
     };
     if (!visit_plain_datagram<false>(datagram, Truncation::kRefuse, store)) [[unlikely]] {
-      read_unusual_datagram(index, table_hash, screen);
+      unusual.append(index);
     }
   }
+  if (unusual.empty()) return;
+  // First and later fragments alternate unpredictably, and the parser branches on that many times.
+  IndexList later_fragments;
+  unusual.move_if(later_fragments, [this](size_t index) { return may_be_later_ipv4_fragment(datagrams[index]); });
+  unusual.append(later_fragments);
+  read_unusual_datagrams(unusual, table_hash, screen);
 }
 
-[[gnu::noinline]] void PacketBatch::read_unusual_datagram(size_t index, const KeyedHash& table_hash,
-                                                          const HeaderScreen& screen) {
-  const ByteView datagram = datagrams[index];
-  Packet packet;  // NOLINT(*-member-init): the parser sets every member
-  const bool is_valid = packet_detail::parse_any_datagram(datagram, packet, Truncation::kRefuse) == ParseResult::kOk;
-  has_fragments = has_fragments || (is_valid && packet.fragment != Fragment::kNone);
-  if (is_valid && packet.has_ports()) {
-    store_packet(index, datagram.data(), packet, table_hash, screen);
-    headers[index].protocol = packet.protocol;
-    return;
-  }
+[[gnu::always_inline]] inline void PacketBatch::store_portless_header(size_t index, const PacketHeader& header) {
   has_portless_packets = true;
   keys[index] = {.key_bits = SlotState::kIpv6, .low_port_cell = LowPortIndex::kEmptyCell};
-  PacketHeader& header = headers[index];
-  header = {.ip_length = static_cast<uint16_t>(is_valid ? packet.ip_length : datagram.size()),
-            .kind = HeaderScreen::kPortlessKind};
-  if (!is_valid) return;
-  header.payload_offset = static_cast<uint16_t>(packet.payload - datagram.data());
-  header.fragment = packet.fragment;
-  header.protocol = packet.protocol;
-  addresses_[index] = {packet.source, packet.destination};
+  headers[index] = header;
+  headers[index].kind = HeaderScreen::kPortlessKind;
+}
+
+[[gnu::noinline, gnu::flatten]] void PacketBatch::read_unusual_datagrams(const IndexList& indexes,
+                                                                         const KeyedHash& table_hash,
+                                                                         const HeaderScreen& screen) {
+  for (const size_t index : indexes) {
+    const ByteView datagram = datagrams[index];
+    const auto store = [&](const Packet& packet) __attribute__((always_inline)) {
+      has_fragments = has_fragments || packet.fragment != Fragment::kNone;
+      if (packet.has_ports()) {
+        store_packet(index, datagram.data(), packet, table_hash, screen);
+        headers[index].protocol = packet.protocol;
+        return;
+      }
+      store_portless_header(index, {.ip_length = static_cast<uint16_t>(packet.ip_length),
+                                    .payload_offset = static_cast<uint16_t>(packet.payload - datagram.data()),
+                                    .fragment = packet.fragment,
+                                    .protocol = packet.protocol});
+      keys[index].address_word = digest_address(packet.destination);
+      addresses_[index] = {packet.source, packet.destination};
+    };
+    if (visit_plain_fragment(datagram, store)) continue;
+    Packet packet{};
+    if (const ParseResult result = parse_any_datagram(datagram, packet); result == ParseResult::kOk) {
+      store(packet);
+    } else {
+      store_portless_header(index, {.ip_length = static_cast<uint16_t>(datagram.size()), .parse_result = result});
+      addresses_[index] = {packet.source, packet.destination};
+    }
+  }
 }
 
 void PacketBatch::look_up_sessions(SessionCache& cache, std::optional<ObserverMode> mode) {

@@ -7,6 +7,7 @@
 
 #include "base/branchless.h"
 #include "filter/verdict.h"
+#include "packet/parser.h"
 #include "rules/lookup/header_screen.h"
 #include "session/hashed_key.h"
 #include "session/session_cache.h"
@@ -82,7 +83,8 @@ struct alignas(16) PacketHeader {
   uint16_t kind;            ///< From rules::HeaderScreen::get_kind. Its lower byte holds the flags of TCP.
   uint16_t payload_offset;  ///< In the datagram; 0 if that is invalid.
   Fragment fragment;
-  uint8_t protocol;  ///< Set only for fragments and packets without ports.
+  uint8_t protocol;          ///< Set only for fragments and packets without ports.
+  ParseResult parse_result;  ///< Set only for an invalid datagram.
 
   bool is_valid() const { return payload_offset != 0; }
 };
@@ -97,7 +99,8 @@ struct PacketBatch {
 
   bool has_ports(size_t index) const { return headers[index].kind != rules::HeaderScreen::kPortlessKind; }
 
-  /// Returns the source and the destination of a valid datagram whose key is of the family.
+  /// Returns the source and the destination of a datagram whose key is of the family. It is valid, or has
+  /// ParseResult::kMalformedTransport.
   template <bool IsIpv6>
   [[gnu::always_inline]] std::pair<Address, Address> get_addresses(size_t index) const {
     if constexpr (IsIpv6) return addresses_[index];
@@ -107,7 +110,7 @@ struct PacketBatch {
   [[gnu::always_inline]] std::pair<Address, Address> get_addresses(size_t index) const {
     return keys[index].is_ipv6() ? get_addresses<true>(index) : get_addresses<false>(index);
   }
-  /// Returns digest_address of the destination of a packet with ports, without a branch on its family.
+  /// Returns digest_address of the destination of a valid datagram, without a branch on its family.
   uint32_t get_destination_digest(size_t index) const { return static_cast<uint32_t>(keys[index].address_word); }
   uint16_t get_source_port(size_t index) const { return static_cast<uint16_t>(keys[index].key_bits >> 16); }
   uint16_t get_destination_port(size_t index) const { return static_cast<uint16_t>(keys[index].key_bits); }
@@ -129,7 +132,8 @@ struct PacketBatch {
  private:
   void read_plain_ipv4_datagrams(const KeyedHash& table_hash, const rules::HeaderScreen& screen, IndexList& others);
   void read_other_datagrams(const IndexList& indexes, const KeyedHash& table_hash, const rules::HeaderScreen& screen);
-  void read_unusual_datagram(size_t index, const KeyedHash& table_hash, const rules::HeaderScreen& screen);
+  void read_unusual_datagrams(const IndexList& indexes, const KeyedHash& table_hash, const rules::HeaderScreen& screen);
+  void store_portless_header(size_t index, const PacketHeader& header);
   void store_packet(size_t index, const uint8_t* datagram, const Packet& packet, const KeyedHash& table_hash,
                     const rules::HeaderScreen& screen);
 

@@ -19,38 +19,39 @@ bool packet_detail::are_ipv4_options_acceptable(ByteView options) {
   return true;
 }
 
-ParseResult packet_detail::skip_extension_headers(size_t captured_size, Packet& packet, size_t& offset) {
+ParseResult packet_detail::skip_extension_headers(ByteView captured, HeaderChain& chain) {
   constexpr size_t kUnitSize = 8;
   bool has_fragment_header = false;
-  for (int count = 0; is_extension_header(packet.protocol) && packet.fragment != Fragment::kLater; ++count) {
-    if (count == kExtensionHeaderCountMax || offset + kUnitSize > captured_size) {
+  for (int count = 0; is_extension_header(chain.protocol) && chain.fragment != Fragment::kLater; ++count) {
+    if (count == kExtensionHeaderCountMax || chain.offset + kUnitSize > captured.size()) {
       return ParseResult::kMalformedTransport;
     }
-    const uint8_t* header = packet.ip_header + offset;
+    const uint8_t* header = &captured[chain.offset];
     // Hop-by-hop options come first, and there is one fragment header at most (RFC 8200, section 4.1).
-    if (packet.protocol == kProtocolHopByHop && count > 0) return ParseResult::kMalformedTransport;
+    if (chain.protocol == kProtocolHopByHop && count > 0) return ParseResult::kMalformedTransport;
     // With segments left, the destination address is not the final one (section 4.4).
-    if (packet.protocol == kProtocolRouting && header[3] != 0) return ParseResult::kMalformedTransport;
-    if (packet.protocol == kProtocolFragment) {
+    if (chain.protocol == kProtocolRouting && header[3] != 0) return ParseResult::kMalformedTransport;
+    if (chain.protocol == kProtocolFragment) {
       if (std::exchange(has_fragment_header, true)) return ParseResult::kMalformedTransport;
       const uint16_t field = load_big_endian_16(header + 2);
       if (field >> 3 != 0) {
-        packet.fragment = Fragment::kLater;
+        chain.fragment = Fragment::kLater;
       } else if ((field & 1) != 0) {
-        packet.fragment = Fragment::kFirst;
+        chain.fragment = Fragment::kFirst;
       }
-      offset += kUnitSize;
+      chain.offset += kUnitSize;
     } else {
-      offset += (size_t{header[1]} + 1) * kUnitSize;
+      chain.offset += (size_t{header[1]} + 1) * kUnitSize;
     }
-    packet.protocol = header[0];
+    chain.protocol = header[0];
   }
   return ParseResult::kOk;
 }
 
-[[gnu::flatten]] ParseResult packet_detail::parse_any_datagram(ByteView bytes, Packet& packet, Truncation truncation) {
-  if (bytes.size() < kVxlanHeaderSize || (bytes[0] & kVxlanValidFlag) == 0) return ParseResult::kMalformed;
-  return parse_frame(bytes.subspan(kVxlanHeaderSize), packet, truncation);
+[[gnu::flatten]] ParseResult packet_detail::parse_unusual_datagram(ByteView bytes, Packet& packet,
+                                                                   Truncation truncation) {
+  if (visit_plain_fragment(bytes, [&](const Packet& parsed) { packet = parsed; })) return ParseResult::kOk;
+  return parse_any_datagram(bytes, packet, truncation);
 }
 
 bool parse_quoted_packet(const Packet& error, Packet& quoted) {

@@ -111,8 +111,15 @@ inline bool is_extension_header(uint8_t protocol) {
          protocol == kProtocolDestinationOptions;
 }
 
-/// Skips the extension headers from `offset`, updating it, `packet.protocol` and `packet.fragment`.
-ParseResult skip_extension_headers(size_t captured_size, Packet& packet, size_t& offset);
+/// The start of an IPv6 header chain's remainder, and what the preceding headers said.
+struct HeaderChain {
+  size_t offset;
+  uint8_t protocol;
+  Fragment fragment;
+};
+
+/// Advances `chain` past the extension headers of the IPv6 packet that starts with `captured`.
+ParseResult skip_extension_headers(ByteView captured, HeaderChain& chain);
 
 /// Parses the IPv6 header and its extension headers. Sets `offset` to that of the transport header.
 [[gnu::always_inline]] inline ParseResult parse_ipv6_header(ByteView bytes, Packet& packet, size_t& offset) {
@@ -130,10 +137,12 @@ ParseResult skip_extension_headers(size_t captured_size, Packet& packet, size_t&
   offset = kIpv6HeaderSize;
   if (packet.source.is_ipv4()) return ParseResult::kMalformedTransport;  // The destination's mode still applies.
   if (packet.has_ports()) return ParseResult::kOk;
-  size_t extension_offset = offset;  // A copy, so that `offset` can stay in a register on the common path.
+  HeaderChain chain{offset, packet.protocol, Fragment::kNone};  // Copies, so that the originals can stay in registers.
   const ParseResult result =
-      skip_extension_headers(std::min<size_t>(bytes.size(), packet.ip_length), packet, extension_offset);
-  offset = extension_offset;
+      skip_extension_headers(bytes.first(std::min<size_t>(bytes.size(), packet.ip_length)), chain);
+  offset = chain.offset;
+  packet.protocol = chain.protocol;
+  packet.fragment = chain.fragment;
   return result;
 }
 
@@ -153,7 +162,8 @@ ParseResult skip_extension_headers(size_t captured_size, Packet& packet, size_t&
   return parse_transport(offset, std::min<size_t>(bytes.size(), packet.ip_length), packet);
 }
 
-ParseResult parse_any_datagram(ByteView bytes, Packet& packet, Truncation truncation);
+/// The out-of-line part of parse_datagram.
+ParseResult parse_unusual_datagram(ByteView bytes, Packet& packet, Truncation truncation);
 
 }  // namespace packet_detail
 
@@ -175,8 +185,30 @@ inline ParseResult parse_frame(ByteView bytes, Packet& packet, Truncation trunca
   return packet_detail::parse_ip_version(ether_type == kEtherTypeIpv4, bytes.subspan(offset), packet, truncation);
 }
 
+/// Parses any VXLAN datagram, like parse_datagram without its fast paths.
+inline ParseResult parse_any_datagram(ByteView bytes, Packet& packet, Truncation truncation = Truncation::kRefuse) {
+  if (bytes.size() < kVxlanHeaderSize || (bytes[0] & kVxlanValidFlag) == 0) return ParseResult::kMalformed;
+  return parse_frame(bytes.subspan(kVxlanHeaderSize), packet, truncation);
+}
+
 /// The offset of the IP header in a VXLAN datagram without VLAN tags.
 inline constexpr size_t kPlainIpOffset = kVxlanHeaderSize + kEthernetHeaderSize;
+
+namespace packet_detail {
+
+/// Returns whether the VXLAN datagram has no VLAN tag, an IP header of the family without options, and 8 more bytes.
+template <bool IsIpv4>
+[[gnu::always_inline]] inline bool has_plain_headers(ByteView bytes) {
+  constexpr size_t kSizeMin = kPlainIpOffset + (IsIpv4 ? kIpv4HeaderSize : kIpv6HeaderSize) + kUdpHeaderSize;
+  if (bytes.size() < kSizeMin || (bytes[0] & kVxlanValidFlag) == 0) return false;
+  // The constants are swapped instead of the packet's words.
+  constexpr uint32_t kTypeMask = __builtin_bswap32(IsIpv4 ? 0xffff'ff00 : 0xffff'f000);
+  constexpr uint32_t kType =
+      __builtin_bswap32(IsIpv4 ? uint32_t{kEtherTypeIpv4} << 16 | 0x4500 : uint32_t{kEtherTypeIpv6} << 16 | 0x6000);
+  return (load_unaligned<uint32_t>(&bytes[kPlainIpOffset - 2]) & kTypeMask) == kType;
+}
+
+}  // namespace packet_detail
 
 /// Parses the common VXLAN datagram of one family in fewer instructions: TCP or UDP with whole headers, and no VLAN
 /// tag, IP option, extension header or fragment. Returns false for any other, which may yet be valid.
@@ -186,14 +218,9 @@ template <bool IsIpv4, typename Visit>
 [[gnu::always_inline]] inline bool visit_plain_datagram(ByteView bytes, Truncation truncation, Visit visit) {
   constexpr size_t kIpHeaderSize = IsIpv4 ? kIpv4HeaderSize : kIpv6HeaderSize;
   constexpr size_t kTransportOffset = kPlainIpOffset + kIpHeaderSize;
-  if (bytes.size() < kTransportOffset + kUdpHeaderSize || (bytes[0] & kVxlanValidFlag) == 0) return false;
+  if (!packet_detail::has_plain_headers<IsIpv4>(bytes)) return false;
   const uint8_t* ip_header = &bytes[kPlainIpOffset];
   const uint8_t* header = ip_header + kIpHeaderSize;
-  // The constants are swapped instead of the packet's words.
-  constexpr uint32_t kTypeMask = __builtin_bswap32(IsIpv4 ? 0xffff'ff00 : 0xffff'f000);
-  constexpr uint32_t kType =
-      __builtin_bswap32(IsIpv4 ? uint32_t{kEtherTypeIpv4} << 16 | 0x4500 : uint32_t{kEtherTypeIpv6} << 16 | 0x6000);
-  if ((load_unaligned<uint32_t>(ip_header - 2) & kTypeMask) != kType) return false;
   if (IsIpv4 && (load_unaligned<uint16_t>(ip_header + 6) & __builtin_bswap16(0x3fff)) != 0) return false;
   const uint64_t addresses = __builtin_bswap64(load_unaligned<uint64_t>(ip_header + 12));
   const Address source = IsIpv4 ? Address::from_ipv4(addresses >> 32) : Address::load_ipv6(ip_header + 8);
@@ -250,6 +277,46 @@ template <bool IsIpv4>
                                       [&](const Packet& parsed) __attribute__((always_inline)) { packet = parsed; });
 }
 
+/// Like visit_plain_datagram, for the fragment of a flood: untruncated UDP in IPv4. `visit` is compiled for first and
+/// for later fragments.
+template <typename Visit>
+[[gnu::always_inline]] inline bool visit_plain_fragment(ByteView bytes, Visit visit) {
+  if (!packet_detail::has_plain_headers<true>(bytes)) return false;
+  const uint8_t* ip_header = &bytes[kPlainIpOffset];
+  const uint8_t* header = ip_header + kIpv4HeaderSize;
+  const uint32_t ip_length = load_big_endian_16(ip_header + 2);
+  const uint32_t fragment_field = load_big_endian_16(ip_header + 6) & 0x3fffU;
+  const uint32_t fragment_offset = (fragment_field & 0x1fffU) * 8;
+  if (fragment_field == 0 || ip_header[9] != kProtocolUdp || ip_length < kIpv4HeaderSize + kUdpHeaderSize ||
+      ip_length > bytes.size() - kPlainIpOffset || fragment_offset + ip_length > 0xffff) {
+    return false;
+  }
+  const auto visit_packet = [&](Fragment fragment, size_t header_size, uint32_t ports) __attribute__((always_inline)) {
+    const auto payload_length = static_cast<uint16_t>(ip_length - kIpv4HeaderSize - header_size);
+    visit(Packet{.source = Address::from_ipv4(load_big_endian_32(ip_header + 12)),
+                 .destination = Address::from_ipv4(load_big_endian_32(ip_header + 16)),
+                 .ip_header = ip_header,
+                 .transport_header = header,
+                 .payload = header + header_size,
+                 .ip_length = ip_length,
+                 .payload_length = payload_length,
+                 .captured_payload_length = payload_length,
+                 .source_port = static_cast<uint16_t>(ports >> 16),
+                 .destination_port = static_cast<uint16_t>(ports),
+                 .protocol = kProtocolUdp,
+                 .ttl = ip_header[8],
+                 .tcp_flags = 0,
+                 .fragment = fragment});
+  };
+  if (fragment_offset != 0) {
+    visit_packet(Fragment::kLater, 0, 0);
+    return true;
+  }
+  if (load_big_endian_16(header + 4) < ip_length - kIpv4HeaderSize) return false;
+  visit_packet(Fragment::kFirst, kUdpHeaderSize, load_big_endian_32(header));
+  return true;
+}
+
 /// Parses the payload of a VXLAN datagram: the VXLAN header and a frame. Any VNI is accepted.
 [[gnu::always_inline]] inline ParseResult parse_datagram(ByteView bytes, Packet& packet,
                                                          Truncation truncation = Truncation::kRefuse) {
@@ -257,7 +324,7 @@ template <bool IsIpv4>
       [[likely]] {
     return ParseResult::kOk;
   }
-  return packet_detail::parse_any_datagram(bytes, packet, truncation);
+  return packet_detail::parse_unusual_datagram(bytes, packet, truncation);
 }
 
 /// Parses the packet that the ICMP error `error` quotes. Sets only the addresses, `protocol`, `fragment` and the

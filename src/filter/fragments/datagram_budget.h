@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "filter/limits/token_bucket.h"
 
 namespace seawall::filter {
@@ -28,6 +29,11 @@ class DatagramBudget {
 
   explicit DatagramBudget(Rates rates)
       : total_cost_(compute_cost(rates.total, 1)), server_cost_(compute_cost(rates.per_server, 1)) {}
+
+  void prefetch_target(Target target) const {
+    prefetch_memory(&servers_[target.server_hash % kBucketCount]);
+    prefetch_memory(&port_demands_[target.port_hash % kBucketCount]);
+  }
 
   bool try_charge_datagram(Target target, Priority priority, BucketTime now) {
     Server& server = servers_[target.server_hash % kBucketCount];

@@ -46,13 +46,13 @@ struct Source;
 
 /// A fragment that this filter has received, or that `holder` has reported.
 struct Arrival {
+  FragmentSummary summary;
+  FragmentBuffer::Charge charge;
   FragmentHeader header;
-  uint64_t pair_hash = 0;
   ByteView frame;
   std::optional<FirstFragment> first;
   Endpoint next_hop;
   std::optional<NodeId> holder;
-  bool is_overloaded = false;
 };
 
 struct HeldFragment {
@@ -163,7 +163,7 @@ class FragmentBuffer::Shard {
       take_group(datagram, Outcome::kUndecided, groups);
       if (!datagram.is_split) erase_datagram(datagram, groups);  // Otherwise a sweep must report its last fragments.
     }
-    evict_datagrams(arrival.pair_hash, groups);
+    evict_datagrams(arrival.summary.pair_hash, groups);
     return true;
   }
 
@@ -214,68 +214,44 @@ class FragmentBuffer::Shard {
 
   /// Returns null if the datagram is new and exceeds the budgets.
   Datagram* find_or_insert_datagram(const Arrival& arrival, Instant now) {
-    const uint64_t hash = hash_datagram(arrival.header.key, arrival.pair_hash);
-    if (const auto position = datagrams_.find(hash); position != datagrams_.end()) return position->second.get();
-    const PairLevel level = buffer_.address_index_.find(arrival.pair_hash);
-    const Part session_part = level == PairLevel::kWeak ? kWeakAddress : kStrongAddress;
-    const Part part = level == PairLevel::kNone ? kUnknownAddress : session_part;
-    if (arrival.header.range.size == 0) return nullptr;
-    DatagramBudget* const budget = select_budget(arrival, part, to_bucket_time(now));
-    const DatagramBudget::Target target = hash_target(arrival);
-    if (budget != nullptr && !budget->try_charge_datagram(target, find_priority(arrival, part), to_bucket_time(now))) {
-      return nullptr;
+    const uint64_t pair_hash = arrival.summary.pair_hash;
+    const uint64_t hash = hash_datagram(arrival.header.key, pair_hash);
+    Charge charge = arrival.charge;
+    if (const auto position = datagrams_.find(hash); position != datagrams_.end()) {
+      // Another worker has inserted the datagram since charge_fragment.
+      if (charge.budget != nullptr) charge.budget->refund_datagram(arrival.summary.target);
+      return position->second.get();
     }
+    if (arrival.header.range.size == 0) return nullptr;
+    if (charge.outcome == Charge::Outcome::kDeferred) {
+      charge = buffer_.charge_datagram(arrival.summary, find_usage(pair_hash), to_bucket_time(now));
+    }
+    if (charge.outcome == Charge::Outcome::kRefused) return nullptr;
     if (datagrams_.empty()) buffer_.used_shard_count_.fetch_add(1, std::memory_order_relaxed);
     Datagram& datagram = *(datagrams_[hash] = std::make_unique<Datagram>());
     datagram.key = arrival.header.key;
     datagram.hash = hash;
-    datagram.charged_budget = budget;
-    datagram.charged_target = target;
-    if (budget != nullptr) datagram.refund_end = now + kRefundDuration;
-    datagram.pair_hash = arrival.pair_hash;
-    std::unique_ptr<Source>& source = sources_[arrival.pair_hash];
-    if (!source) source = std::make_unique<Source>();
+    datagram.charged_budget = charge.budget;
+    datagram.charged_target = arrival.summary.target;
+    if (charge.budget != nullptr) datagram.refund_end = now + kRefundDuration;
+    datagram.pair_hash = pair_hash;
+    std::unique_ptr<Source>& source = sources_[pair_hash];
+    if (!source) {
+      source = std::make_unique<Source>();
+      buffer_.source_counts_[pair_hash % kSourceSlotCount].fetch_add(1, std::memory_order_relaxed);
+    }
     datagram.source = source.get();
     datagram.source->datagrams.push_back(datagram);
     ++datagram.source->datagram_count;
-    set_part(datagram, part, now);
+    set_part(datagram, charge.part, now);
     add_size(datagram, kDatagramOverhead);
     return &datagram;
   }
 
-  DatagramBudget::Target hash_target(const Arrival& arrival) const {
-    const uint64_t server_hash = buffer_.hash_(arrival.header.key.destination);
-    const uint64_t port_hash = buffer_.hash_(server_hash, arrival.first ? arrival.first->server_port : 0);
-    return {static_cast<uint32_t>(server_hash), static_cast<uint32_t>(port_hash)};
-  }
-
-  /// Counts a new datagram from an address of `part` as demand, and returns its budget, or null if it needs none.
-  DatagramBudget* select_budget(const Arrival& arrival, Part part, BucketTime now) {
-    if (part != kUnknownAddress) {
-      if (has_free_datagram(arrival, part)) return nullptr;
-      return part == kWeakAddress ? &buffer_.weak_address_budget_ : &buffer_.strong_address_budget_;
-    }
-    const bool is_first = arrival.header.range.offset == 0;
-    if (is_first && arrival.holder)
-      return nullptr;  // The holder has charged it, and kSiteNoticeRates bound its notices.
-    FloodLimit& limit = buffer_.flood_limits_.at(is_first ? kPassedFirstFragment : kUnknownAddress);
-    limit.demand.try_take(now, compute_cost(kFloodDemandRate, 1), 2 * kFloodDemandBurst);
-    if (arrival.is_overloaded || limit.demand.get_debt(now) > kFloodDemandBurst) return &limit.budget;
-    // Admission has charged a first fragment to its own service.
-    return is_first || has_free_datagram(arrival, part) ? nullptr : &buffer_.unknown_address_budget_;
-  }
-
-  bool has_free_datagram(const Arrival& arrival, Part part) const {
-    const auto source = sources_.find(arrival.pair_hash);
-    if (source == sources_.end()) return part != kUnknownAddress;
-    return (part != kUnknownAddress || source->second->has_passed_first_fragment) &&
-           source->second->datagram_count < kFreeDatagramCount;
-  }
-
-  DatagramBudget::Priority find_priority(const Arrival& arrival, Part part) const {
-    if (part != kUnknownAddress) return DatagramBudget::kFirstAttempt;
-    if (arrival.first) return get_priority(arrival.first->verdict.reason);
-    return has_free_datagram(arrival, part) ? DatagramBudget::kKnownFlow : DatagramBudget::kFirstAttempt;
+  SourceUsage find_usage(uint64_t pair_hash) const {
+    const auto source = sources_.find(pair_hash);
+    if (source == sources_.end()) return {};
+    return {source->second->datagram_count, source->second->has_passed_first_fragment};
   }
 
   void set_part(Datagram& datagram, Part part, Instant now) {
@@ -332,7 +308,10 @@ class FragmentBuffer::Shard {
     const uint64_t pair_hash = datagram.pair_hash;
     source.size -= datagram.size;
     datagrams_.erase(uint64_t{datagram.hash});
-    if (--source.datagram_count == 0) sources_.erase(pair_hash);
+    if (--source.datagram_count == 0) {
+      sources_.erase(pair_hash);
+      buffer_.source_counts_[pair_hash % kSourceSlotCount].fetch_sub(1, std::memory_order_relaxed);
+    }
     if (datagrams_.empty()) buffer_.used_shard_count_.fetch_sub(1, std::memory_order_relaxed);
   }
 
@@ -372,24 +351,61 @@ FragmentBuffer::FragmentBuffer(const AddressIndex& address_index, const KeyedHas
 
 FragmentBuffer::~FragmentBuffer() = default;
 
-bool FragmentBuffer::add_fragment(const FragmentHeader& header, ByteView frame,
-                                  const std::optional<FirstFragment>& first, const Endpoint& next_hop,
-                                  bool is_overloaded, Instant now, std::vector<FragmentGroup>& groups) {
-  const uint64_t pair_hash = address_index_.hash_pair(header.key.source, header.key.destination);
-  return shards_.at(pair_hash % kShardCount)
-      ->add_fragment({header, pair_hash, frame, first, next_hop, std::nullopt, is_overloaded}, now, groups);
+inline DatagramBudget* FragmentBuffer::select_budget(const FragmentSummary& summary, Part part, bool has_free_datagram,
+                                                     BucketTime now) {
+  if (part != kUnknownAddress) {
+    if (has_free_datagram) return nullptr;
+    return part == kWeakAddress ? &weak_address_budget_ : &strong_address_budget_;
+  }
+  // That filter has charged it, and kSiteNoticeRates bound its notices.
+  if (summary.is_at_other_filter && summary.is_first) return nullptr;
+  FloodLimit& limit = flood_limits_[summary.is_first ? kPassedFirstFragment : kUnknownAddress];
+  limit.demand.try_take(now, compute_cost(kFloodDemandRate, 1), 2 * kFloodDemandBurst);
+  if (summary.is_overloaded || limit.demand.get_debt(now) > kFloodDemandBurst) return &limit.budget;
+  // Admission has charged a first fragment to its own service.
+  return summary.is_first || has_free_datagram ? nullptr : &unknown_address_budget_;
+}
+
+FragmentBuffer::Charge FragmentBuffer::charge_datagram(const FragmentSummary& summary, SourceUsage usage,
+                                                       BucketTime now) {
+  const PairLevel level = address_index_.find(summary.pair_hash);
+  const Part session_part = level == PairLevel::kWeak ? kWeakAddress : kStrongAddress;
+  const Part part = level == PairLevel::kNone ? kUnknownAddress : session_part;
+  const bool has_free_datagram =
+      (part != kUnknownAddress || usage.has_passed_first_fragment) && usage.datagram_count < kFreeDatagramCount;
+  DatagramBudget* const budget = select_budget(summary, part, has_free_datagram, now);
+  if (budget == nullptr) return {Charge::Outcome::kAccepted, part};
+  DatagramBudget::Priority priority = has_free_datagram ? DatagramBudget::kKnownFlow : DatagramBudget::kFirstAttempt;
+  if (summary.is_first) priority = get_priority(summary.reason);
+  if (part != kUnknownAddress) priority = DatagramBudget::kFirstAttempt;
+  if (!budget->try_charge_datagram(summary.target, priority, now)) return {Charge::Outcome::kRefused};
+  return {Charge::Outcome::kAccepted, part, budget};
+}
+
+[[gnu::flatten]] FragmentBuffer::Charge FragmentBuffer::charge_fragment(const FragmentSummary& summary, Instant now) {
+  if (source_counts_[summary.pair_hash % kSourceSlotCount].load(std::memory_order_relaxed) != 0) return {};
+  return charge_datagram(summary, {}, to_bucket_time(now));
+}
+
+bool FragmentBuffer::add_fragment(const FragmentSummary& summary, const Charge& charge, const FragmentHeader& header,
+                                  ByteView frame, const std::optional<FirstFragment>& first, const Endpoint& next_hop,
+                                  Instant now, std::vector<FragmentGroup>& groups) {
+  return shards_.at(summary.pair_hash % kShardCount)
+      ->add_fragment({summary, charge, header, frame, first, next_hop}, now, groups);
 }
 
 void FragmentBuffer::sweep_datagrams(Instant now, uint32_t filters_in_use, std::vector<FragmentGroup>& groups) {
   Instant sweep_time = next_sweep_time_.load(std::memory_order_relaxed);
   if (now < sweep_time || !next_sweep_time_.compare_exchange_strong(sweep_time, now + kSweepInterval)) return;
   for (const AddressedNotice& notice : inbox_.take_notices()) {
-    const uint64_t pair_hash = address_index_.hash_pair(notice.header.key.source, notice.header.key.destination);
-    Shard& shard = *shards_.at(pair_hash % kShardCount);
+    FragmentSummary summary = hash_fragment(notice.header.key.source, notice.header.key.destination, 0);
+    Shard& shard = *shards_.at(summary.pair_hash % kShardCount);
     if (notice.is_release) {
-      shard.release_fragment(notice.header, pair_hash, groups);
+      shard.release_fragment(notice.header, summary.pair_hash, groups);
     } else {
-      shard.add_fragment({.header = notice.header, .pair_hash = pair_hash, .holder = notice.filter}, now, groups);
+      summary.is_first = notice.header.range.offset == 0;
+      summary.is_at_other_filter = true;
+      shard.add_fragment({.summary = summary, .header = notice.header, .holder = notice.filter}, now, groups);
     }
   }
   std::vector<AddressedNotice> notices;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/keyed_hash.h"
+#include "base/prefetch.h"
 #include "base/time.h"
 #include "config/cluster_config.h"
 #include "filter/fragments/datagram_budget.h"
@@ -27,6 +28,17 @@ struct FirstFragment {
   ProofLevel proof = ProofLevel::kNone;  ///< Of the flow's session.
   uint16_t server_port = 0;
   uint8_t protocol = 0;
+};
+
+/// What the budgets need to know of a fragment that may start a datagram. A PacketBatch has all of it.
+struct FragmentSummary {
+  uint64_t pair_hash = 0;  ///< From AddressIndex::hash_pair.
+  DatagramBudget::Target target;
+  bool is_first = false;
+  Reason reason = Reason::kFragment;  ///< Of a first fragment that this filter has classified.
+  /// While the calling worker is overloaded, addresses without a session get fewer new datagrams.
+  bool is_overloaded = false;
+  bool is_at_other_filter = false;
 };
 
 /// A notice, and the filter that sent it or is to receive it. One without `filter` goes to all.
@@ -64,7 +76,8 @@ struct FragmentGroup {
 /// 2. Each filter that knows of the first fragment reports its own.
 /// 3. When they add up to the datagram, the first filter decides, and releases each fragment at its filter.
 ///
-/// Any thread may call any function. Only fragments take its locks and allocate memory.
+/// Any thread may call any function. Only the fragments that charge_fragment accepts take its locks and allocate
+/// memory.
 class FragmentBuffer {
  public:
   static constexpr std::chrono::seconds kTimeout{2};
@@ -75,14 +88,43 @@ class FragmentBuffer {
   /// A datagram of 64 KiB has 119 fragments at an MTU of 576.
   static constexpr size_t kFragmentCountMax = 128;
 
+  /// The parts of the buffer. A flood in one takes neither the memory nor the budgets of another.
+  enum Part : uint8_t { kUnknownAddress, kPassedFirstFragment, kWeakAddress, kStrongAddress, kPartCount };
+
+  /// What the budgets have decided about a new datagram.
+  struct Charge {
+    enum class Outcome : uint8_t { kDeferred, kRefused, kAccepted };
+
+    Outcome outcome = Outcome::kDeferred;
+    Part part = kUnknownAddress;
+    DatagramBudget* budget = nullptr;  ///< Null if the datagram needs none.
+  };
+
   FragmentBuffer(const AddressIndex& address_index, const KeyedHash& hash);
   ~FragmentBuffer();
 
+  /// Sets only the hashes. `server_port` is 0 unless this filter has classified a first fragment.
+  [[gnu::always_inline]] FragmentSummary hash_fragment(const Address& source, const Address& destination,
+                                                       uint16_t server_port) const {
+    const uint64_t server_hash = hash_(destination.high, destination.low);
+    return {address_index_.hash_pair(source, destination),
+            {static_cast<uint32_t>(server_hash), static_cast<uint32_t>(hash_(server_hash, server_port))}};
+  }
+  /// Loads what charge_fragment reads in a flood.
+  void prefetch_budgets(const FragmentSummary& summary) const {
+    prefetch_memory(&source_counts_[summary.pair_hash % kSourceSlotCount]);
+    address_index_.prefetch(summary.pair_hash);
+    flood_limits_[summary.is_first ? kPassedFirstFragment : kUnknownAddress].budget.prefetch_target(summary.target);
+  }
+  /// If the buffer has no datagram with the fragment's addresses, as for most of a flood, charges a new one without a
+  /// lock. Otherwise the decision is deferred to add_fragment.
+  Charge charge_fragment(const FragmentSummary& summary, Instant now);
   /// Copies `frame`, which is empty for a fragment that has been forwarded already. A first fragment needs `first`.
-  /// Appends the fragments that leave the buffer to `groups`. Returns false if it refuses the fragment.
-  /// While the calling worker `is_overloaded`, addresses without a session get fewer new datagrams.
-  bool add_fragment(const FragmentHeader& header, ByteView frame, const std::optional<FirstFragment>& first,
-                    const Endpoint& next_hop, bool is_overloaded, Instant now, std::vector<FragmentGroup>& groups);
+  /// `charge` is the result of charge_fragment, and no refusal. Appends the fragments that leave the buffer to
+  /// `groups`. Returns false if it refuses the fragment.
+  bool add_fragment(const FragmentSummary& summary, const Charge& charge, const FragmentHeader& header, ByteView frame,
+                    const std::optional<FirstFragment>& first, const Endpoint& next_hop, Instant now,
+                    std::vector<FragmentGroup>& groups);
   /// Applies the received notices and kTimeout, and queues this filter's notices. It does nothing within
   /// kSweepInterval of the previous sweep.
   void sweep_datagrams(Instant now, uint32_t filters_in_use, std::vector<FragmentGroup>& groups);
@@ -101,9 +143,14 @@ class FragmentBuffer {
 
  private:
   static constexpr size_t kShardCount = 8;
+  /// About ten times the sources that fit into kSizeMax.
+  static constexpr size_t kSourceSlotCount = size_t{1} << 20;
 
-  /// The parts of the buffer. A flood in one takes neither the memory nor the budgets of another.
-  enum Part : uint8_t { kUnknownAddress, kPassedFirstFragment, kWeakAddress, kStrongAddress, kPartCount };
+  /// The incomplete datagrams of a remote address and a server.
+  struct SourceUsage {
+    size_t datagram_count = 0;
+    bool has_passed_first_fragment = false;
+  };
 
   /// For a part without sessions. Its `budget` applies under an overload, or while `demand` is high.
   struct FloodLimit {
@@ -125,9 +172,16 @@ class FragmentBuffer {
     std::atomic<bool> is_empty_ = true;
   };
 
+  Charge charge_datagram(const FragmentSummary& summary, SourceUsage usage, BucketTime now);
+  /// Counts a new datagram from an address of `part` as demand, and returns its budget, or null if it needs none.
+  DatagramBudget* select_budget(const FragmentSummary& summary, Part part, bool has_free_datagram, BucketTime now);
+
   const AddressIndex& address_index_;
   KeyedHash hash_;
   std::array<std::unique_ptr<Shard>, kShardCount> shards_;
+  /// How many sources with a datagram have each remainder of their hash. Relaxed: a stale 0 orders a fragment before
+  /// the concurrent one that inserts its source.
+  std::vector<std::atomic<uint8_t>> source_counts_ = std::vector<std::atomic<uint8_t>>(kSourceSlotCount);
   std::array<TokenBucket, kPartCount> notice_budgets_{};
   DatagramBudget unknown_address_budget_;
   DatagramBudget weak_address_budget_;

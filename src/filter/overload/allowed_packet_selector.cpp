@@ -36,6 +36,11 @@ void AllowedPacketSelector::update_protocol_masks(const rules::RuleSet& rules) {
       return (to_opaque_count(batch_.keys[index].is_ipv6()) |
               to_opaque_count(blocks.may_have_value(batch_.get_destination_digest(index)))) == 0;
     });
+    if (batch_.has_portless_packets) {
+      candidates.remove_if([&](size_t index) {
+        return !batch_.headers[index].is_valid() || !destinations.may_contain(batch_.get_addresses(index).second);
+      });
+    }
   }
   candidates.remove_if([&](size_t index) {
     // The screen knows nothing about the content of fragments and of packets without ports.

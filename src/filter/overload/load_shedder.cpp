@@ -6,6 +6,7 @@
 
 #include "base/branchless.h"
 #include "filter/overload/answered_syns.h"
+#include "filter/prefetch_pipeline.h"
 #include "filter/prefix_finder.h"
 #include "filter/screening.h"
 #include "rules/model/reflector_ports.h"
@@ -27,6 +28,9 @@ constexpr size_t kPrefetchDistance = 32;
 // The lowest bits of a target's hash.
 constexpr uint64_t kSynFlag = 1;
 constexpr uint64_t kReflectedFlag = 2;  ///< UDP from the port of a reflector.
+
+/// The `fields` of FloodedTargetCache::hash_target for a packet without ports. Those of other packets are at least 4.
+constexpr uint64_t kPortlessFields = 1;
 
 /// One in this many packets to a target in the FloodedTargetCache is counted for the others.
 constexpr uint32_t kMissPeriod = 16;
@@ -86,7 +90,7 @@ void LoadShedder::shed_misses(const BatchContext& context) {
     if (context.overload_level < OverloadLevel::kQuietServicesOnly) select_by_flow(context);
   }
   if (batch_.has_fragments) select_session_fragments(portless);
-  if (!portless.empty()) select_portless_packets(portless, context);
+  if (!portless.empty()) select_portless_packets(portless, *context.rules);
   collect_kept_packets();
 }
 
@@ -148,6 +152,15 @@ bool LoadShedder::update_miss_ratio(OverloadLevel level) {
   return AddressMissCounters::get_index(batch_.get_destination_digest(index), static_cast<Kind>(kind));
 }
 
+[[gnu::always_inline]] inline void LoadShedder::skip_flooded_targets(IndexList& indexes, IndexList& skipped,
+                                                                     PerPacket<bool>& is_cached) const {
+  const size_t sampled_remainder = reduce_to_range(random_state_, kMissPeriod);
+  indexes.move_if(skipped, [&](size_t index) {
+    is_cached[index] = flooded_targets_.contains(target_hashes_[index]);
+    return (int{is_cached[index]} & int{index % kMissPeriod != sampled_remainder}) != 0;
+  });
+}
+
 [[gnu::noinline]] void LoadShedder::select_by_service(const BatchContext& context) {
   IndexList& others = batch_.misses;
   uint64_t flags = 0;
@@ -157,13 +170,9 @@ bool LoadShedder::update_miss_ratio(OverloadLevel level) {
     flags |= hash;
   }
   has_reflected_misses_ = (flags & kReflectedFlag) != 0;
-  const size_t sampled_remainder = reduce_to_range(random_state_, kMissPeriod);
   PerPacket<bool> is_cached;
   unselected_.clear();
-  others.move_if(unselected_, [&](size_t index) {
-    is_cached[index] = flooded_targets_.contains(target_hashes_[index]);
-    return (int{is_cached[index]} & int{index % kMissPeriod != sampled_remainder}) != 0;
-  });
+  skip_flooded_targets(others, unselected_, is_cached);
   for (size_t position = (random_state_ >> 40) % kHitPeriod; position < batch_.hits.size(); position += kHitPeriod) {
     store_target_hash(batch_.hits[position]);
     others.append(batch_.hits[position]);
@@ -250,9 +259,10 @@ inline bool LoadShedder::select_miss(const ServiceCounter& counter, uint32_t sam
     count = std::min(count, miss_counters_.add_misses(port_hash, sample_period));
   }
   if (count <= kQuietCountMax) return quiet_selector_.select_packet(count);
-  if (counter.index != MissCounters::kPortlessIndex && flood_selector_.selects_less_than_one_in(kMissPeriod, count)) {
+  if (flood_selector_.selects_less_than_one_in(kMissPeriod, count)) {
     flooded_targets_.insert_target(target_hashes_[counter.packet_index]);
-    address_counters_.mark_flooded(get_address_counter_index(counter.packet_index));
+    if (counter.index != MissCounters::kPortlessIndex)
+      address_counters_.mark_flooded(get_address_counter_index(counter.packet_index));
   } else if (sample_period != 1) {
     flooded_targets_.erase_target(target_hashes_[counter.packet_index]);
   }
@@ -260,33 +270,48 @@ inline bool LoadShedder::select_miss(const ServiceCounter& counter, uint32_t sam
 }
 
 [[gnu::noinline]] void LoadShedder::select_session_fragments(IndexList& portless) {
-  constexpr size_t kDistance = 8;  // Each prefetch loads two lines, and the processor drops those that it cannot start.
-  const AddressIndex& address_index = state_.address_index;
   IndexList fragments;
   portless.move_if(fragments, [this](size_t index) { return batch_.headers[index].fragment == Fragment::kLater; });
-  PerPacket<uint64_t> pair_hashes;
-  for (size_t position = 0; position < fragments.size() + kDistance; ++position) {
-    if (position < fragments.size()) {
-      const auto [source, destination] = batch_.get_addresses(fragments[position]);
-      address_index.prefetch(pair_hashes[position] = address_index.hash_pair(source, destination));
-    }
-    if (position < kDistance) continue;
-    const size_t index = fragments[position - kDistance];
-    address_index.find(pair_hashes[position - kDistance]) == PairLevel::kNone ? portless.append(index)
-                                                                              : keep_packet(index);
-  }
+  const AddressIndex& address_index = state_.address_index;
+  visit_with_prefetch(
+      fragments,
+      [&](size_t index) {
+        const auto [source, destination] = batch_.get_addresses<true>(index);
+        return address_index.hash_pair(source, destination);
+      },
+      [&](uint64_t pair_hash) { address_index.prefetch(pair_hash); },
+      [&](size_t index, uint64_t pair_hash) {
+        address_index.find(pair_hash) == PairLevel::kNone ? portless.append(index) : keep_packet(index);
+      });
 }
 
-[[gnu::noinline]] void LoadShedder::select_portless_packets(const IndexList& indexes, const BatchContext& context) {
+[[gnu::flatten, gnu::noinline]] void LoadShedder::select_portless_packets(IndexList& indexes,
+                                                                          const rules::RuleSet& rules) {
+  IndexList invalid;
+  indexes.move_if(invalid, [this](size_t index) { return !batch_.headers[index].is_valid(); });
+  for (const size_t index : invalid) keep_packet(index);
+  for (const size_t index : indexes) {
+    target_hashes_[index] = flooded_targets_.hash_target(batch_.get_destination_digest(index), kPortlessFields);
+    flooded_targets_.prefetch(target_hashes_[index]);
+  }
+  PerPacket<bool> is_cached;
+  IndexList unselected;
+  skip_flooded_targets(indexes, unselected, is_cached);
+  PerPacket<ServiceCounter> counters;
+  size_t counter_count = 0;
   for (const uint16_t index : indexes) {
-    const PacketHeader& header = batch_.headers[index];
     const Address destination = get_destination(index);
-    const rules::CompiledPrefix* prefix = header.is_valid() ? context.rules->find_prefix(destination) : nullptr;
-    const auto find_counter = [&] {
-      const uint32_t server_index = context.rules->find_server(*prefix, destination).index;
-      return ServiceCounter{&miss_counters_.locate_record(server_index), index, MissCounters::kPortlessIndex};
-    };
-    if (!is_enforced(prefix) || select_miss(find_counter(), 1)) keep_packet(index);
+    const rules::CompiledPrefix* prefix = rules.find_prefix(destination);
+    if (!is_enforced(prefix)) {
+      keep_packet(index);
+      continue;
+    }
+    MissCounters::Record& record = miss_counters_.locate_record(rules.find_server(*prefix, destination).index);
+    prefetch_memory(&record);
+    counters[counter_count++] = {&record, index, MissCounters::kPortlessIndex};
+  }
+  for (const ServiceCounter& counter : std::span(counters.data(), counter_count)) {
+    if (select_miss(counter, is_cached[counter.packet_index] ? kMissPeriod : 1)) keep_packet(counter.packet_index);
   }
 }
 

@@ -50,7 +50,8 @@ class LoadShedder {
   void credit_hit(const ServiceCounter& counter);
   /// Keeps the later fragments from addresses with a session, and removes them from `portless`.
   void select_session_fragments(IndexList& portless);
-  void select_portless_packets(const IndexList& indexes, const BatchContext& context);
+  /// Keeps the invalid datagrams, the packets of quiet addresses, and a sample of the others.
+  void select_portless_packets(IndexList& indexes, const rules::RuleSet& rules);
   /// Keeps the unselected_ packets that belong to admitted flows or are retries, and records the other attempts.
   void select_by_flow(const BatchContext& context);
   void collect_kept_packets();
@@ -59,6 +60,8 @@ class LoadShedder {
   uint64_t store_target_hash(size_t index);
   uint32_t get_address_counter_index(size_t index) const;
   Address get_destination(size_t index) const { return batch_.get_addresses(index).second; }
+  /// Sets `is_cached` for `indexes`, and moves all but a sample of those with a cached target to `skipped`.
+  void skip_flooded_targets(IndexList& indexes, IndexList& skipped, PerPacket<bool>& is_cached) const;
   /// A packet whose address is not in enforce mode is kept, and gets no counter.
   std::span<const ServiceCounter> find_counters(const IndexList& indexes, const rules::RuleSet& rules);
   /// Counts a miss that stands for `sample_period` of them, and returns whether it is to be classified.

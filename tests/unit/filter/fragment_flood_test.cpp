@@ -140,6 +140,33 @@ TEST(WideFragmentFlood, IsRefusedOnArrival) {
   EXPECT_GE(site.counts[Reason::kUnrelatedFragment] - initial_count, 179'000);
 }
 
+TEST(FragmentBuffer, DefersTheChargeOnlyWhileItHoldsADatagramOfTheAddressesAndJoinsConcurrentFragments) {
+  using Outcome = FragmentBuffer::Charge::Outcome;
+  const AddressIndex address_index(100, HashKey{}, false);
+  FragmentBuffer buffer(address_index, KeyedHash(HashKey{}));
+  const Instant now{1h};
+  const DatagramKey key{kPlayer, kServer, 1};
+  const Bytes frame(100);
+  const FragmentSummary later = buffer.hash_fragment(kPlayer, kServer, 0);
+  FragmentSummary first = buffer.hash_fragment(kPlayer, kServer, 27015);
+  first.is_first = true;
+
+  // Two workers charge their fragments before either adds its own.
+  const FragmentBuffer::Charge first_charge = buffer.charge_fragment(first, now);
+  const FragmentBuffer::Charge later_charge = buffer.charge_fragment(later, now);
+  ASSERT_EQ(first_charge.outcome, Outcome::kAccepted);
+  ASSERT_EQ(later_charge.outcome, Outcome::kAccepted);
+  std::vector<FragmentGroup> groups;
+  ASSERT_TRUE(buffer.add_fragment(first, first_charge, {key, {0, 64}}, frame, FirstFragment{}, {}, now, groups));
+  EXPECT_EQ(buffer.charge_fragment(later, now).outcome, Outcome::kDeferred);
+  ASSERT_TRUE(buffer.add_fragment(later, later_charge, {key, {64, 8, true}}, frame, std::nullopt, {}, now, groups));
+
+  ASSERT_EQ(groups.size(), 1U);
+  EXPECT_EQ(groups[0].frames.size(), 2U);
+  EXPECT_TRUE(buffer.is_empty());
+  EXPECT_EQ(buffer.charge_fragment(later, now).outcome, Outcome::kAccepted);
+}
+
 TEST(WideFragmentFlood, LeavesRetransmissionsAllowedDatagramsAndMostOtherServers) {
   FragmentSite site(1, kWideRules);
   uint32_t number = 0;

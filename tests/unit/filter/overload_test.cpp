@@ -529,6 +529,30 @@ TEST_F(OverloadTest, ShedsAFloodOfFragmentsButNotThoseOfASession) {
   }
 }
 
+TEST_F(OverloadTest, ShedsPacketsWithoutPortsOnlyWhileTheirAddressIsFloodedAndEnforced) {
+  const auto make_packet = [](uint32_t number, const Address& server = kServer) {
+    constexpr uint8_t kProtocolGre = 47;
+    return PacketSpec{.source = make_spoofed_address(number), .destination = server, .protocol = kProtocolGre};
+  };
+  const auto expect_no_shedding = [&](const Address& server) {
+    for (uint32_t number = 0; number < 4; ++number) {
+      EXPECT_EQ(get_reason(make_packet(number, server)), Reason::kOtherProtocol);
+    }
+  };
+  EXPECT_GT(send_flood(200ms, make_packet)[Reason::kOverload], 370'000);
+  expect_no_shedding(make_carpet_server(1));
+  EXPECT_EQ(classify_datagram(Bytes(5)).reason, Reason::kMalformed);
+
+  for (int step = 0; step < 70; ++step, context.now += 100ms) {
+    send_flood(1ms, [&](uint32_t number) { return make_packet(number, make_carpet_server(1)); });
+  }
+  expect_no_shedding(kServer);
+
+  EXPECT_GT(send_flood(200ms, make_packet)[Reason::kOverload], 370'000);
+  push_rules("mode = 'observe'");
+  EXPECT_EQ(send_flood(10ms, make_packet)[Reason::kOverload], 0);
+}
+
 TEST_F(OverloadTest, ForwardsOnlySessionsAtTheLastLevel) {
   context.overload_level = OverloadLevel::kSessionsOnly;
   add_session(make_udp(kPlayer, 5000));

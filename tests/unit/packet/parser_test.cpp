@@ -231,7 +231,7 @@ TEST(Parser, StaysInsideDamagedDatagramsAndItsFastPathAgrees) {
     Packet expected{};
     const Truncation truncation = round % 2 == 0 ? Truncation::kAllow : Truncation::kRefuse;
     const ParseResult result = parse_datagram(datagram, packet, truncation);
-    ASSERT_EQ(result, packet_detail::parse_any_datagram(datagram, expected, truncation));
+    ASSERT_EQ(result, parse_any_datagram(datagram, expected, truncation));
     if (result != ParseResult::kOk) continue;
     ASSERT_TRUE(list_members(packet) == list_members(expected));
     ++parsed_count;
@@ -239,6 +239,30 @@ TEST(Parser, StaysInsideDamagedDatagramsAndItsFastPathAgrees) {
     ASSERT_LE(packet.captured_payload_length, packet.payload_length);
   }
   EXPECT_GT(parsed_count, 10'000U);
+}
+
+TEST(Parser, FastPathForFragmentsAgreesAtEveryBoundary) {
+  size_t visited_count = 0;
+  for (const uint8_t protocol : {kProtocolUdp, kProtocolTcp}) {
+    Bytes datagram = build_datagram(make_spec(true, protocol));
+    datagram.resize(kIp + 48);
+    for (const uint16_t field : {0x0000, 0x4000, 0x2000, 0x6000, 0x0001, 0x2001, 0x1ff9, 0x1ffa, 0x1ffb, 0x3fff}) {
+      for (uint16_t ip_length = 0; ip_length <= 50; ++ip_length) {
+        for (uint16_t udp_length = 0; udp_length <= 32; ++udp_length) {
+          store_big_endian_16(&datagram[kIp + 2], ip_length);
+          store_big_endian_16(&datagram[kIp + 6], field);
+          store_big_endian_16(&datagram[kIp + kIpv4HeaderSize + 4], udp_length);
+          visit_plain_fragment(datagram, [&](const Packet& packet) {
+            Packet expected{};
+            ASSERT_EQ(parse_any_datagram(datagram, expected), ParseResult::kOk);
+            ASSERT_TRUE(list_members(packet) == list_members(expected));
+            ++visited_count;
+          });
+        }
+      }
+    }
+  }
+  EXPECT_GT(visited_count, 3000U);
 }
 
 TEST(Checksum, MatchesTheExampleOfRfc1071) {
