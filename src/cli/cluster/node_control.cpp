@@ -11,7 +11,7 @@
 namespace seawall {
 namespace {
 
-constexpr std::chrono::milliseconds kPollInterval{50};
+constexpr std::chrono::milliseconds kPollInterval{20};
 
 }  // namespace
 

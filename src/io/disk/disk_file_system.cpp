@@ -49,10 +49,8 @@ size_t DiskFileSystem::read_file(const std::string& name, uint64_t offset, std::
   // The kernel's read-ahead starts anew with each descriptor, so the disk would idle while the caller processes a
   // block.
   if (offset != 0) {
-    for (size_t index = 1; index <= kReadAheadBlockCount; ++index) {
-      posix_fadvise(file.get(), static_cast<off_t>(offset + index * output.size()), static_cast<off_t>(output.size()),
-                    POSIX_FADV_WILLNEED);
-    }
+    posix_fadvise(file.get(), static_cast<off_t>(offset + kReadAheadBlockCount * output.size()),
+                  static_cast<off_t>(output.size()), POSIX_FADV_WILLNEED);
   }
   const ssize_t size = TEMP_FAILURE_RETRY(pread(file.get(), output.data(), output.size(), static_cast<off_t>(offset)));
   if (size < 0) throw_system_error("cannot read {} at offset {}", get_path(name), offset);
