@@ -196,7 +196,8 @@ void Subscriber::update_subscription() {
   } else if (pinned_source_ || selector_.select_donor(std::nullopt)) {
     // The first donor to answer may not be the best.
     if (first_donor_time_ == kNever) first_donor_time_ = clock_.get_now();
-    if (clock_.poll_timer(first_donor_time_, kEvaluationInterval)) start_snapshot(std::nullopt);
+    const Duration delay = selector_.expects_more_donors() ? kResponseTimeout : kEvaluationInterval;
+    if (clock_.poll_timer(first_donor_time_, delay)) start_snapshot(std::nullopt);
   }
   if (const std::optional<NodeId> source = loader_.get_donor() ? loader_.get_donor() : pinned_source_) {
     const std::optional<NodeId> substitute = find_substitute_upstream();

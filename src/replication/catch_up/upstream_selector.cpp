@@ -210,21 +210,38 @@ bool UpstreamSelector::must_await_local_donor(NodeId donor, Instant start_time) 
   });
 }
 
+bool UpstreamSelector::are_most_filters_loading() const {
+  const std::optional<NodeId> primary = view_.find_primary();
+  if (!primary || !peers_.is_filter(peers_.get_local_id())) return false;
+  const size_t serving_count = peers_.get_peer(*primary).site.serving_filter_count;
+  return peers_.get_filters().size() > serving_count + std::max(serving_count, peers_.get_voters().size());
+}
+
+bool UpstreamSelector::expects_more_donors() const {
+  const auto is_confirming_image = [this](NodeId voter) {
+    const Summary& summary = peers_.get_peer(voter).summary;
+    return peers_.is_reachable(voter) && peers_.get_sites().is_local(voter) && summary.applied.is_set() &&
+           !summary.is_survivor();
+  };
+  return are_most_filters_loading() && std::ranges::any_of(peers_.get_voters(), is_confirming_image);
+}
+
 std::optional<NodeId> UpstreamSelector::select_donor(std::optional<NodeId> avoided) const {
-  const auto get_rank = [&](NodeId node) {
+  const auto get_rank = [&, spares_primary = !are_most_filters_loading()](NodeId node) {
     const Summary& summary = peers_.get_peer(node).summary;
     // Current nodes are equally good, so the load is spread. Among the others the newest table wins.
     const uint64_t index = summary.is_current ? 0 : summary.applied.index;
-    const unsigned spread = (node + 1U) * (peers_.get_local_id() + 1U) * 2654435761U;
     return std::tuple(summary.applied.view, node != avoided, summary.is_current, index,
                       peers_.get_sites().is_local(node), !peers_.is_filter(node), !summary.is_draining,
-                      summary.leadership != Leadership::kPrimary, spread);
+                      !spares_primary || summary.leadership != Leadership::kPrimary);
   };
-  std::optional<NodeId> best;
+  std::vector<NodeId> best;
   for (const RosterEntry& node : peers_.get_roster().nodes) {
-    if (is_usable(node.id) && (!best || get_rank(node.id) > get_rank(*best))) best = node.id;
+    if (!is_usable(node.id) || (!best.empty() && get_rank(node.id) < get_rank(best.front()))) continue;
+    if (!best.empty() && get_rank(node.id) > get_rank(best.front())) best.clear();
+    best.push_back(node.id);
   }
-  return best;
+  return best.empty() ? std::nullopt : std::optional(best[peers_.get_local_id() % best.size()]);
 }
 
 }  // namespace seawall::replication

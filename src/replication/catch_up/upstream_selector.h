@@ -23,12 +23,16 @@ class UpstreamSelector {
   bool try_switch_to_voter();
   /// Returns the best reachable donor, which is `avoided` only if no other has as new a view.
   [[nodiscard]] std::optional<NodeId> select_donor(std::optional<NodeId> avoided) const;
+  /// Returns true while a restarted site's filters would overload the voters that have confirmed their images first.
+  [[nodiscard]] bool expects_more_donors() const;
   /// Returns true while `donor` is at another site and a tracker at this one will soon be a donor, so that the table
   /// crosses the link once. This node has needed a snapshot since `start_time`.
   [[nodiscard]] bool must_await_local_donor(NodeId donor, Instant start_time) const;
 
  private:
   [[nodiscard]] bool is_usable(NodeId node) const;
+  /// Returns true on a filter while the filters that do not serve outnumber both the others and the voters.
+  [[nodiscard]] bool are_most_filters_loading() const;
   [[nodiscard]] bool is_temporary_upstream(NodeId node) const;
   [[nodiscard]] bool has_just_answered(NodeId node) const;
   /// Returns true if backlogs have outlasted the first switches, and the upstream is new or still sends. This node or
