@@ -98,6 +98,18 @@ Breakdown break_down(const SampleGroup& group, size_t sample_count_min, GetKey g
   return breakdown;
 }
 
+/// Returns true if `rules` gives a sample of `group` to another named server or tenant than `owner`. For a tenant, a
+/// sample without an owner counts too, because a rule set after `rules` may have given it to another one.
+bool has_other_owner(const rules::RuleSet& rules, const SampleGroup& group, const ServerOwner& owner) {
+  std::optional<ServiceKey> checked_key;
+  return std::ranges::any_of(group.samples, [&](const auto& entry) {
+    const ServiceKey key = find_service_key(rules, *entry.first);
+    if (std::exchange(checked_key, key) == key) return false;
+    const ServerOwner other = find_server_owner(rules.get_spec(), key);
+    return other != owner && !(other.server_name.empty() && owner.tenant.empty());
+  });
+}
+
 class TrafficSummarizer {
  public:
   explicit TrafficSummarizer(const rules::RuleSet& rules) {
@@ -159,7 +171,8 @@ class TrafficSummarizer {
 
 }  // namespace
 
-TrafficReport build_traffic_report(std::span<const SampleWindow> windows, const rules::RuleSet& rules) {
+TrafficReport build_traffic_report(std::span<const SampleWindow> windows, const rules::RuleSet& rules,
+                                   const rules::RuleSet* earlier_rules) {
   PrefixNamer prefix_namer(rules);
   absl::flat_hash_map<ServiceKey, SampleGroup> services;
   absl::flat_hash_map<std::string, SampleGroup> prefixes;
@@ -181,6 +194,7 @@ TrafficReport build_traffic_report(std::span<const SampleWindow> windows, const 
   for (const auto* entry : select_largest(services, TrafficReport::kTargetCountMax, &SampleGroup::priority)) {
     const auto& [key, group] = *entry;
     const ServerOwner owner = find_server_owner(rules.get_spec(), key);
+    if (earlier_rules != nullptr && earlier_rules != &rules && has_other_owner(*earlier_rules, group, owner)) continue;
     report.services[format_service_key(key)] = {prefix_namer.find_name(key.address), owner.server_name,
                                                 summarizer.summarize_group(group), owner.tenant};
   }

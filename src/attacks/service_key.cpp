@@ -21,8 +21,10 @@ std::string format_service_key(const ServiceKey& key) {
 
 const rules::Server* find_listed_server(const rules::Spec& spec, const ServiceKey& key) {
   const std::span<const rules::Server> servers = rules::find_servers(spec, key.address);
-  if (servers.size() == 1) return servers.data();
-  return servers.empty() || key.service == nullptr ? nullptr : &servers[key.service->entry_index];
+  if (servers.empty()) return nullptr;
+  if (key.service != nullptr) return &servers[servers.size() == 1 ? 0 : key.service->entry_index];
+  const rules::Customer* customer = rules::find_customer(spec, servers.front().name);
+  return servers.size() > 1 || (customer != nullptr && customer->had_neighbours) ? nullptr : servers.data();
 }
 
 ServerOwner find_server_owner(const rules::Spec& spec, const ServiceKey& key) {

@@ -38,6 +38,8 @@ const rules::Server* find_listed_server(const rules::Spec& spec, const ServiceKe
 struct ServerOwner {
   std::string server_name;
   std::string tenant;
+
+  bool operator==(const ServerOwner&) const = default;
 };
 /// Returns the name and the tenant of that server, or empty strings.
 ServerOwner find_server_owner(const rules::Spec& spec, const ServiceKey& key);

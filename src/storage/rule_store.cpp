@@ -5,14 +5,19 @@
 #include <functional>
 #include <memory>
 
+#include "rules/formats/codec.h"
+
 namespace seawall::storage {
 namespace {
 
 using replication::RuleSet;
 
 constexpr const char* kStoredName = "rules";
-/// By RuleHistoryKind. The version follows, with a fixed width so that it sorts as text.
-constexpr std::array<std::string_view, 2> kHistoryPrefixes{"rules-history-", "rules-edit-"};
+/// By RuleHistoryKind, and then the same for the sets of format 4, on which an earlier release would fail after a
+/// rollback. The version follows, with a fixed width so that it sorts as text.
+constexpr std::array<std::string_view, 4> kHistoryPrefixes{"rules-history-", "rules-edit-", "rules-history-4-",
+                                                           "rules-edit-4-"};
+constexpr size_t kHistoryKindCount = 2;
 constexpr size_t kVersionWidth = 20;
 
 std::string get_history_name(std::string_view prefix, uint64_t version) {
@@ -33,7 +38,10 @@ void RuleStore::store_rules(const RuleSet& rule_set) const { write_rule_file(kSt
 
 void RuleStore::add_to_history(const RuleSet& rule_set, RuleHistoryKind kind) const {
   const std::string_view prefix = kHistoryPrefixes[static_cast<size_t>(kind)];
-  write_rule_file(get_history_name(prefix, rule_set.id.version), rule_set);
+  const bool has_format4 = rules::is_encoded(*rule_set.content) && rules::decode_header(*rule_set.content).format >= 4;
+  const std::string_view file_prefix =
+      kHistoryPrefixes[static_cast<size_t>(kind) + (has_format4 ? kHistoryKindCount : 0)];
+  write_rule_file(get_history_name(file_prefix, rule_set.id.version), rule_set);
   size_t file_count = 0;
   for (const std::string& name : list_history_files()) {
     if (name.starts_with(prefix) && ++file_count > kHistorySizeMax) directory_.discard_file(name);

@@ -1,15 +1,19 @@
 """What a tenant gets of its port's previous owner or of a removed neighbour, and what tenants leave on disk."""
 
+import os
 import re
 import signal
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import packets
 import pytest
 from customer_site import CustomerSite, describe_server
-from local_cluster import LocalCluster, wait_until
+from local_cluster import LocalCluster, pause_process, wait_until
 from probe_network import SERVER, SERVER_PORT, Network
+from test_sessions import HEADER
 
 ATTACKER = "203.0.113.66"
 
@@ -27,7 +31,6 @@ def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[CustomerSite]:
         cluster.stop_nodes(*cluster.processes)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the time of the last packet is inferred from a session's value")
 def test_a_longer_class_reveals_no_player_of_the_previous_tenant(site: CustomerSite) -> None:
     def put_server(tenant: str, suffix: str) -> None:
         addresses = [{"address": SERVER, "services": [f"tcp/{SERVER_PORT}{suffix}"]}]
@@ -46,9 +49,24 @@ def test_a_longer_class_reveals_no_player_of_the_previous_tenant(site: CustomerS
     assert list_classes(site.create_token("second")) == []
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="the only server of an address gets all its closed ports"
-)
+def test_an_edit_at_a_paused_node_reveals_no_player_of_the_previous_tenant(site: CustomerSite, tmp_path: Path) -> None:
+    site.put_servers(describe_server("late-1", "earlier", 27019))
+    rows = "".join(f"udp,203.0.113.9,{port},{packets.SERVER},27019,strong,long\n" for port in range(1000, 21_000))
+    (tmp_path / "sessions.csv").write_text(HEADER + rows)
+    pid = site.cluster.processes["filter-1"].pid
+    with ThreadPoolExecutor() as executor:
+        pause_process(pid)
+        try:
+            site.cluster.run("sessions", "import", tmp_path / "sessions.csv")
+            edit = executor.submit(site.put_servers, describe_server("late-1", "later", 27019))
+            time.sleep(0.2)  # The request waits in the socket of filter-1.
+        finally:
+            os.kill(pid, signal.SIGCONT)
+        edit.result()
+    assert site.fetch_json("servers/late-1/sessions")["match_count"] == 20_000
+    assert site.fetch_json("servers/late-1/sessions", site.create_token("later"))["match_count"] == 0
+
+
 def test_a_server_gets_no_packet_to_the_port_of_a_removed_neighbour(site: CustomerSite) -> None:
     site.put_servers(describe_server("red-1", "red", 27015), describe_server("blue-1", "blue", 27016))
     site.fetch_json("servers/blue-1?confirm=1", method="DELETE")
@@ -59,7 +77,6 @@ def test_a_server_gets_no_packet_to_the_port_of_a_removed_neighbour(site: Custom
     assert site.fetch_json("servers/red-1/traffic")["totals"]["dropped_packets"] == 0
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a report gives its whole window to the current owner")
 def test_the_next_tenant_gets_no_sample_of_the_previous_attack(site: CustomerSite) -> None:
     site.put_servers(describe_server("green-1", "green", 27017))
     site.fetch_json("filter/traffic")
@@ -68,7 +85,6 @@ def test_the_next_tenant_gets_no_sample_of_the_previous_attack(site: CustomerSit
     assert f"{packets.SERVER} udp/27017" not in site.fetch_json("filter/traffic")["services"]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the hazard needs the name to lose all its addresses")
 def test_replacing_one_of_two_addresses_of_a_customer_needs_confirmation(site: CustomerSite) -> None:
     addresses = [{"address": f"198.51.100.{host}", "services": ["tcp/80"]} for host in (50, 51)]
     site.put_servers({"name": "web", "tenant": "acme", "addresses": addresses})
@@ -76,7 +92,6 @@ def test_replacing_one_of_two_addresses_of_a_customer_needs_confirmation(site: C
     assert "--confirm" in site.cluster.run("rules", "add-server", *arguments, expected_exit_code=None).stderr
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="an earlier release decodes every file of the rule history")
 def test_the_history_that_earlier_releases_read_has_no_set_of_format_4(site: CustomerSite) -> None:
     site.create_token("history")
     version = site.fetch_json("status")["rule_version"]
@@ -86,7 +101,6 @@ def test_the_history_that_earlier_releases_read_has_no_set_of_format_4(site: Cus
     assert not [path.name for path in paths if b"SWRS\4\0\0\0" in path.read_bytes()]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the first reading of samples counts for no server")
 def test_a_restarted_filter_counts_its_first_packets_for_their_server(site: CustomerSite) -> None:
     def count_blocked_packets(path: str) -> int:
         return sum(row["packets"] for row in site.fetch_json(path)["drop_reasons"] if row["name"] == "block_rule")

@@ -252,9 +252,20 @@ def test_the_next_customer_of_a_port_sees_only_later_sessions(site: Site) -> Non
         return {int(session["client"].split(":")[1]) for session in sessions}
 
     token = site.create_token("heir", "--tenant", "heir")
+    site.network.establish_session(50000)
+    wait_until(lambda: 50000 in list_client_ports(None))
     site.put_server("bolt-1", "heir", f"tcp/{SERVER_PORT}")
-    client_ports = itertools.count(50000)
-    wait_until(lambda: site.network.establish_session(next(client_ports)) or list_client_ports(token))
+    site.network.establish_session(50001)
+    wait_until(lambda: 50001 in list_client_ports(None))
+    assert list_client_ports(token) == {50001}
+
+    # A longer class gives every session a new value, without a packet.
+    site.put_server("bolt-1", "heir", f"tcp/{SERVER_PORT}@long")
+    path = "/v1/servers/bolt-1/sessions"
+    wait_until(lambda: {session["timeout_class"] for session in site.get_json(path)["sessions"]} == {"long"})
+    assert list_client_ports(token) == {50001}
+
+    wait_until(lambda: site.network.establish_session(50000) or 50000 in list_client_ports(token))
     assert SESSION_PORT in list_client_ports(None) - list_client_ports(token)
     site.put_server("bolt-1", "bolt", f"tcp/{SERVER_PORT}")
     assert site.put_rules("bolt-1", BOLT_RULES) == 200

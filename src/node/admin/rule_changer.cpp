@@ -6,6 +6,7 @@
 #include "io/http/memory_budget.h"
 #include "node/admin/rule_history.h"
 #include "node/admin/rules_endpoints.h"
+#include "node/admin/tenant_sessions.h"
 #include "node/replica/rule_batch_editor.h"
 #include "rules/changes/hazards.h"
 #include "rules/changes/push_merge.h"
@@ -68,6 +69,7 @@ ChangeResult RuleChanger::submit_request(ChangeRequest request, bool may_be_repe
       // Only the primary knows whether it has accepted an earlier copy.
       if (!may_be_repeated) refuse_hazards(request.session_check);
     }
+    if (auto* edit = std::get_if<rules::ServerEdit>(&request.operation)) record_former_flows(api_, *edit);
     request.known_version = load_rule_version(api_).id.version;
     // The primary may be this node, whose editor then needs as much memory as the check did.
     if (std::holds_alternative<rules::Push>(request.operation))

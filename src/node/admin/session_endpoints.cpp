@@ -1,6 +1,5 @@
 // Lists, exports and imports the live sessions.
 #include <algorithm>
-#include <ctime>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -9,8 +8,8 @@
 #include "node/admin/endpoints.h"
 #include "node/admin/server_endpoints.h"
 #include "node/admin/session_queries.h"
+#include "node/admin/tenant_sessions.h"
 #include "replication/replica.h"
-#include "replication/sessions/session_stamp.h"
 #include "rules/changes/class_change.h"
 #include "rules/formats/session_file.h"
 #include "rules/lookup/rule_set.h"
@@ -50,19 +49,6 @@ json list_sessions(AdminApi& api, const SessionSelector& selector, size_t limit,
   return {{"match_count", match_count}, {"sessions", std::move(sessions)}};
 }
 
-/// Returns a test of whether the primary has established or refreshed a session after `time`, in seconds since 1970.
-std::function<bool(const SessionEntry&)> make_activity_test(WorkerContext& context, int64_t time) {
-  replication::ReplicatedState state;
-  const auto timeouts = get_timeout_ticks(context);
-  for (size_t index = 0; index < timeouts.size(); ++index) state.timeouts.at(index).next_ticks = timeouts[index];
-  const auto age = std::chrono::system_clock::now() - std::chrono::system_clock::from_time_t(time + 1);
-  state.clock.tick =
-      context.get_table().get_clock().tick - static_cast<int32_t>(std::min<int64_t>(age / kTickDuration, kTickSpanMax));
-  return [state](const SessionEntry& entry) {
-    return entry.value.active_until > replication::compute_active_until(state, entry.key, entry.value.timeout_class);
-  };
-}
-
 void send_server_sessions(AdminApi& api, const HttpRequest& request, HttpResponse& response) {
   request.refuse_unknown_parameters({"client", "protocol", "limit"});
   const SelectedServer server = select_server(api, request);
@@ -72,13 +58,12 @@ void send_server_sessions(AdminApi& api, const HttpRequest& request, HttpRespons
   const bool is_tenant = !request.principal.tenant.empty();
   if (is_tenant && limit > kTenantSessionCountMax)
     throw Error("limit is at most {} for a tenant", kTenantSessionCountMax);
-  // A session outlives its server, so the table may still have the players of the port's previous customer.
-  const auto is_own = make_activity_test(api.get_context(), is_tenant ? server.customer->assignment_time : 0);
+  const auto is_own = is_tenant ? make_ownership_test(api, *server.customer) : nullptr;
   request.memory->reserve_bytes(limit * kListedSessionBytesMax);
   const std::string reply =
       list_sessions(
           api, selector, limit,
-          [&](const SessionEntry& entry) { return server.has_flow(entry.key) && (!is_tenant || is_own(entry)); },
+          [&](const SessionEntry& entry) { return server.has_flow(entry.key) && (!is_tenant || is_own(entry.key)); },
           [](double /*fraction*/) {})
           .dump();
   request.memory->release();  // A client that stops reading must delay no other request.

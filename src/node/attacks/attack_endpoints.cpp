@@ -2,6 +2,7 @@
 
 #include "attacks/event_log.h"
 #include "attacks/report_builder.h"
+#include "attacks/rule_window.h"
 #include "io/clock.h"
 #include "io/http/json_stream.h"
 #include "io/http/memory_budget.h"
@@ -43,14 +44,19 @@ constexpr std::array kPublicFields{"id",
 /// A customer also sees these fields of an attack on its own server. Any other may concern the site or a neighbour.
 constexpr std::array kCustomerFields{"tenant", "top_sources", "blocked_sources", "stop_reasons"};
 
-nlohmann::json describe_attack(const attacks::Event& event, bool is_for_customer) {
+nlohmann::json describe_attack(attacks::Event event, bool is_for_customer) {
+  if (!is_for_customer) return describe_event(event);
+  // A closed port may have been another customer's, whose players still try it. A rule's name may have their address.
+  const bool has_closed_ports = event.target.ends_with(" other");
+  if (has_closed_ports) {
+    for (const auto& [name, amount] : std::exchange(event.totals.stop_reasons, {}))
+      event.totals.stop_reasons[name.substr(0, name.find(" (rule "))] += amount;
+  }
   nlohmann::json description = describe_event(event);
-  if (!is_for_customer) return description;
   nlohmann::json attack;
   for (const char* field : kPublicFields) attack[field] = std::move(description.at(field));
   for (const char* field : kCustomerFields) attack[field] = std::move(description.at(field));
-  // A closed port may have been a neighbour's, whose players still try it.
-  if (event.target.ends_with(" other")) attack.erase("top_sources");
+  if (has_closed_ports) attack.erase("top_sources");
   return attack;
 }
 
@@ -108,17 +114,20 @@ void send_attack(AdminApi& api, const HttpRequest& request, HttpResponse& respon
 }  // namespace
 
 void add_traffic_endpoint(AdminApi& api, std::vector<const attacks::TrafficSampler*> samplers) {
-  api.add_route("GET", kTrafficReportPath, Scope::kPacketsRead,
-                [&api, samplers = std::move(samplers)](const HttpRequest& /*request*/, HttpResponse& response) {
-                  // An empty report would say that the attacks have ended.
-                  if (api.get_context().is_bypassed())
-                    throw HttpError(kHttpUnavailable, "a bypassed filter measures nothing");
-                  std::vector<attacks::SampleWindow> windows;
-                  windows.reserve(samplers.size());
-                  for (const auto* sampler : samplers) windows.push_back(sampler->read_window(read_clock()));
-                  const auto rules = api.get_context().get_rules();
-                  response.send_json(rules ? build_traffic_report(windows, *rules) : attacks::TrafficReport{});
-                });
+  api.add_route(
+      "GET", kTrafficReportPath, Scope::kPacketsRead,
+      [&api, samplers = std::move(samplers), rule_window = std::make_shared<attacks::RuleWindow>()](
+          const HttpRequest& /*request*/, HttpResponse& response) {
+        // An empty report would say that the attacks have ended.
+        if (api.get_context().is_bypassed()) throw HttpError(kHttpUnavailable, "a bypassed filter measures nothing");
+        std::vector<attacks::SampleWindow> windows;
+        windows.reserve(samplers.size());
+        const Instant now = read_clock();
+        for (const auto* sampler : samplers) windows.push_back(sampler->read_window(now));
+        const auto rules = api.get_context().get_rules();
+        if (!rules) return response.send_json(attacks::TrafficReport{});
+        response.send_json(build_traffic_report(windows, *rules, rule_window->update_rules(rules, now).get()));
+      });
 }
 
 void add_attack_endpoints(AdminApi& api) {

@@ -15,6 +15,7 @@ namespace seawall::traffic {
 namespace {
 
 constexpr const char* kSlicePath = "/v1/filter/server-traffic";
+constexpr const char* kContinuedFlowsPath = "/v1/filter/continued-flows";
 constexpr std::chrono::milliseconds kPollInterval{250};
 constexpr std::chrono::milliseconds kRequestTimeout{700};
 /// A filter has completed a slice this long after its end.
@@ -38,6 +39,11 @@ std::jthread start_traffic_recorder(AdminApi& api, const std::vector<const attac
     const auto slice = recorder->find_slice(get_time_parameter(request, "first"), get_time_parameter(request, "last"));
     response.send(200, "application/octet-stream", slice ? to_string_view(*slice) : "");
   });
+  api.add_route("GET", kContinuedFlowsPath, Scope::kAdmin,
+                [recorder](const HttpRequest& request, HttpResponse& response) {
+                  request.refuse_unknown_parameters({"assignment"});
+                  response.send_json(recorder->get_continued_flows().list_flows(request.get_integer("assignment", 0)));
+                });
   const auto record_traffic = [recorder, &context, is_first_call = true](const std::stop_token& stop_token) mutable {
     const auto path = context.get_directory().get_data_directory(context.get_node().name) / "recent-traffic";
     if (std::exchange(is_first_call, false) && exists(path)) {
@@ -52,6 +58,19 @@ std::jthread start_traffic_recorder(AdminApi& api, const std::vector<const attac
     }
   };
   return start_periodic_thread("server-traffic", TrafficRecorder::kReadInterval, record_traffic);
+}
+
+FlowHashes fetch_continued_flows(AdminApi& api, const rules::Customer& customer) {
+  const HttpQuery query{{"assignment", std::to_string(make_assignment_key(customer))}};
+  std::mutex mutex;
+  FlowHashes flow_hashes;
+  call_nodes(get_current_cluster(api).nodes, [&](const NodeConfig& node) {
+    const std::vector<uint64_t> listed =
+        AdminClient(node, api.get_context().get_secrets()).get_json(kContinuedFlowsPath, query, kRequestTimeout);
+    const std::scoped_lock lock(mutex);
+    flow_hashes.insert(listed.begin(), listed.end());
+  });
+  return flow_hashes;
 }
 
 class TrafficCollector::Implementation {

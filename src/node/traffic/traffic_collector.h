@@ -12,9 +12,12 @@ namespace seawall::traffic {
 inline constexpr const char* kRecordsPath = "/v1/traffic/records";
 
 /// Returns the thread of a node's TrafficRecorder, and adds the route from which the voters fetch its slices. When
-/// the thread ends, it leaves the last seconds on disk for the next process.
+/// the thread ends, it leaves its slices on disk for the next process.
 std::jthread start_traffic_recorder(AdminApi& api, const std::vector<const attacks::TrafficSampler*>& samplers,
                                     std::vector<SampleReader> other_readers = {});
+
+/// Returns the union of the ContinuedFlows of `customer` at the nodes that answer.
+FlowHashes fetch_continued_flows(AdminApi& api, const rules::Customer& customer);
 
 /// Fetches the slices of the filters, and of the trackers for undiverted addresses, into a voter's TrafficStore. Each
 /// voter does that by itself through the admin API, so it needs no quorum and never delays replication.

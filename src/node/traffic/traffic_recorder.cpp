@@ -1,5 +1,7 @@
 #include "node/traffic/traffic_recorder.h"
 
+#include "rules/model/flow_filter.h"
+
 namespace seawall::traffic {
 namespace {
 
@@ -29,20 +31,35 @@ TrafficRecorder::TrafficRecorder(const HashKey& key, const std::vector<const att
   }
 }
 
-SeriesKey TrafficRecorder::find_series_key(KeyCache& cache, const attacks::PacketSample& sample) const {
+TrafficRecorder::Owner TrafficRecorder::find_owner(KeyCache& cache, const attacks::PacketSample& sample) const {
   constexpr size_t kKeyCountMax = 200'000;  // A flood can have any number of destinations.
-  if (cache.rules == nullptr) return kSiteKey;
+  if (cache.rules == nullptr) return {};
   if (cache.keys.size() == kKeyCountMax) cache.keys.clear();
-  const auto [entry, is_new] = cache.keys.try_emplace(attacks::find_service_key(*cache.rules, sample), kSiteKey);
+  const auto [entry, is_new] = cache.keys.try_emplace(attacks::find_service_key(*cache.rules, sample));
   if (is_new) {
     const attacks::ServerOwner owner = find_server_owner(cache.rules->get_spec(), entry->first);
-    if (!owner.server_name.empty()) entry->second = make_series_key(hash_, owner.tenant, owner.server_name);
+    if (owner.server_name.empty()) return {};
+    const rules::Customer* customer = rules::find_customer(cache.rules->get_spec(), owner.server_name);
+    entry->second = {make_series_key(hash_, owner.tenant, owner.server_name)};
+    if (customer != nullptr && !customer->former_flows.empty())
+      entry->second = {entry->second.series_key, customer, make_assignment_key(*customer)};
   }
   return entry->second;
 }
 
+void TrafficRecorder::record_continued_flow(const Owner& owner, const attacks::PacketSample& sample) {
+  if (owner.customer == nullptr || !sample.has_ports() ||
+      !filter::Verdict{sample.reason, sample.is_observed}.is_forwarded()) {
+    return;
+  }
+  const uint64_t flow_hash = rules::hash_flow(
+      {sample.source, sample.destination, sample.source_port, sample.destination_port, Transport{sample.protocol}});
+  if (rules::may_contain_flow(owner.customer->former_flows, flow_hash))
+    continued_flows_.add_flow(owner.assignment_key, flow_hash);
+}
+
 void TrafficRecorder::read_samples(std::shared_ptr<const rules::RuleSet> rules, Instant now, int64_t wall_time_ms) {
-  std::optional<KeyCache> previous_cache;
+  KeyCache previous_cache;
   if (rules != cache_.rules) previous_cache = std::exchange(cache_, {std::move(rules)});
   const int64_t open_time = get_slice_time(wall_time_ms);
   open_slices_[open_time];
@@ -56,10 +73,13 @@ void TrafficRecorder::read_samples(std::shared_ptr<const rules::RuleSet> rules, 
       auto& rows = slice->second.rows;
       count_sample(sample, rows[kSiteKey]);
       // Either rule set may have classified the packet, so it counts for a server only if both agree on the owner.
-      const SeriesKey key = find_series_key(cache_, sample);
-      if (key != kSiteKey && (!previous_cache || find_series_key(*previous_cache, sample) == key)) {
-        count_sample(sample, rows[key]);
+      const Owner owner = find_owner(cache_, sample);
+      if (owner.series_key == kSiteKey ||
+          (previous_cache.rules && find_owner(previous_cache, sample).series_key != owner.series_key)) {
+        continue;
       }
+      count_sample(sample, rows[owner.series_key]);
+      record_continued_flow(owner, sample);
     }
   }
   publish_slices(open_time);
@@ -82,10 +102,11 @@ void TrafficRecorder::publish_slices(int64_t open_time) {
 
 Bytes TrafficRecorder::save_recent_slices() const {
   Bytes saved;
+  for (const auto& [time, encoded] : complete_slices_) {  // Only this thread changes them.
+    if (!decode_slice(*encoded).rows.empty()) ByteWriter(saved).write_bytes(*encoded);
+  }
   for (auto [time, slice] : open_slices_) {
     slice.time = time;
-    const auto previous = find_slice(time - TrafficSlice::kSeconds, time - 1);
-    if (previous && !decode_slice(*previous).rows.empty()) ByteWriter(saved).write_bytes(*previous);
     if (!slice.rows.empty()) ByteWriter(saved).write_bytes(encode_slice(slice));
   }
   return saved;

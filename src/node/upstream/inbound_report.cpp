@@ -123,7 +123,7 @@ InboundReport build_inbound_report(const InboundSources& sources, size_t sample_
     window.recent_start = now - window.duration / 2;
   }
   report.samples = reduce_samples(std::move(report.samples), sample_count_max);
-  report.traffic = attacks::build_traffic_report(mirror_windows, rules);
+  report.traffic = attacks::build_traffic_report(mirror_windows, rules, sources.earlier_rules);
   return report;
 }
 

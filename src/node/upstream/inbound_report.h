@@ -26,6 +26,7 @@ struct InboundSources {
   const rules::RuleSet& rules;
   const SessionTable& table;
   const DivertedAddresses& diverted;
+  const rules::RuleSet* earlier_rules = nullptr;  ///< See attacks::build_traffic_report.
 };
 
 /// The report has at most `sample_count_max` samples, which must be above 0.

@@ -1,5 +1,6 @@
 #include "node/upstream/upstream_service.h"
 
+#include "attacks/rule_window.h"
 #include "io/clock.h"
 #include "node/admin/endpoints.h"
 #include "node/traffic/traffic_collector.h"
@@ -44,7 +45,9 @@ UpstreamService::UpstreamService(AdminApi& api, std::vector<const AddressSampler
 UpstreamService::~UpstreamService() { stop(); }
 
 void UpstreamService::add_report_route(std::vector<const AddressSampler*> samplers) {
-  const auto send_report = [this, samplers = std::move(samplers)](const HttpRequest& request, HttpResponse& response) {
+  const auto send_report = [this, samplers = std::move(samplers),
+                            rule_window = std::make_shared<attacks::RuleWindow>()](const HttpRequest& request,
+                                                                                   HttpResponse& response) {
     WorkerContext& context = api_.get_context();
     const size_t count_max = parse_unsigned(request.get_parameter("samples"), 1, 100'000, "samples");
     const auto rules = context.get_rules();
@@ -52,8 +55,10 @@ void UpstreamService::add_report_route(std::vector<const AddressSampler*> sample
     if (rules == nullptr || context.get_health(read_clock()) == Health::kDown)
       return response.send_json(InboundReport{});
     const DivertedAddresses diverted = list_diverted_addresses(0);
+    const Instant now = read_clock();
+    const auto earlier_rules = rule_window->update_rules(rules, now);
     response.send_json(
-        build_inbound_report({samplers, *rules, context.get_table(), diverted}, count_max, read_clock()));
+        build_inbound_report({samplers, *rules, context.get_table(), diverted, earlier_rules.get()}, count_max, now));
   };
   api_.add_route("GET", kInboundReportPath, Scope::kAdmin, send_report);
 }

@@ -42,7 +42,7 @@ static void visit_fields(auto& codec, Is<SessionCheck> auto& check) {
   codec(check.version, check.dependency_hash, check.hazards);
 }
 static bool uses_added_fields(const ServerEdit& edit) {
-  return !edit.replaced_names.empty() || !edit.tenants.empty() ||
+  return !edit.replaced_names.empty() || !edit.tenants.empty() || !edit.former_flows.empty() ||
          std::ranges::any_of(edit.omitted_settings, &OmittedSettings::has_services);
 }
 static void visit_fields(auto& codec, Is<ChangeRequest> auto& request) {
@@ -58,7 +58,7 @@ static void visit_fields(auto& codec, Is<ChangeRequest> auto& request) {
     if (has_added_fields(update->expected_hash.has_value())) codec(update->expected_hash);
   } else if (auto* edit = std::get_if<ServerEdit>(&request.operation)) {
     if (!has_added_fields(uses_added_fields(*edit))) return;
-    codec(edit->replaced_names, edit->tenants, edit->expected_hash);
+    codec(edit->replaced_names, edit->tenants, edit->expected_hash, edit->former_flows);
     for (auto& omitted : edit->omitted_settings)
       codec(omitted.services_without_profile, omitted.services_without_timeout);
   }

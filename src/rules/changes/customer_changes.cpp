@@ -8,6 +8,7 @@
 #include "rules/changes/item_counter.h"
 #include "rules/formats/customer_format.h"
 #include "rules/formats/syntax.h"
+#include "rules/model/flow_filter.h"
 
 namespace seawall::rules {
 namespace {
@@ -74,6 +75,36 @@ bool are_removed_by_name(const NameHistory& history, const ServerEditPlan& plan)
   return std::ranges::all_of(history.old_servers, [&](const Server* server) {
     return plan.removed_keys.contains({server->address, server->name});
   });
+}
+
+/// Returns true if `server` shares its address in `spec`, and `new_server_count` leaves it alone there.
+bool loses_neighbours(const Spec& spec, const Server& server, size_t new_server_count) {
+  return new_server_count == 1 && find_servers(spec, server.address).size() > 1;
+}
+
+bool has_had_neighbours(const Spec& spec, const Customer& old_record, const NameHistory& history,
+                        const ServerEditPlan& plan) {
+  return std::ranges::any_of(history.new_servers, [&](const Server* server) {
+    const auto changed = plan.servers_by_address.find(server->address);
+    return (changed != plan.servers_by_address.end() && loses_neighbours(spec, *server, changed->second.size())) ||
+           (old_record.had_neighbours &&
+            std::ranges::count(history.old_servers, server->address, &Server::address) != 0);
+  });
+}
+
+/// Returns an entry of the name that another name replaces, or null.
+const Server* find_overwritten_server(const NameHistory& history, const ServerEdit& edit, const ServerEditPlan& plan) {
+  if (edit.removes_all_others || history.is_replaced) return nullptr;
+  const auto server = std::ranges::find_if(history.old_servers, [&](const Server* old_server) {
+    const auto is_successor = [&](const Server* other) {
+      return other->address == old_server->address ||
+             (get_transfer_key(*other) == get_transfer_key(*old_server) &&
+              std::ranges::count(history.old_servers, other->address, &Server::address) == 0);
+    };
+    return std::ranges::none_of(history.new_servers, is_successor) &&
+           !plan.removed_keys.contains({old_server->address, old_server->name});
+  });
+  return server == history.old_servers.end() ? nullptr : *server;
 }
 
 /// Returns the tenant of the servers `name`, of which some remain after `edit`.
@@ -147,18 +178,27 @@ CustomerPlan plan_customer_changes(const Spec& spec, const ServerEdit& edit, con
       throw Error("a server needs a name to have a tenant; add one");
     const Customer* listed = history.old_servers.empty() ? nullptr : find_customer(spec, name);
     const Customer old_record = listed == nullptr ? Customer{name} : *listed;
+    if (const Server* server = find_overwritten_server(history, edit, plan); server != nullptr && listed != nullptr)
+      overwritten.add_item(*server);
     if (history.new_servers.empty()) {
-      if (!edit.removes_all_others && !are_removed_by_name(history, plan))
-        overwritten.add_item(*history.old_servers[0]);
       result.customers.push_back({name});
-    } else if (std::string tenant = choose_tenant(name, old_record.tenant, history, edit, plan);
-               tenant != old_record.tenant) {
-      if (!old_record.encoded_rules.empty()) cleared.add_item(*history.new_servers[0]);
-      result.customers.push_back({name, std::move(tenant), now, version});
-      ++result.tenant_change_count;
-    } else if (listed != nullptr && gains_port(history)) {
-      result.customers.emplace_back(old_record).assignment_time = now;
+      continue;
     }
+    std::string tenant = choose_tenant(name, old_record.tenant, history, edit, plan);
+    const bool has_new_tenant = tenant != old_record.tenant;
+    if (!has_new_tenant && listed == nullptr) continue;
+    if (has_new_tenant && !old_record.encoded_rules.empty()) cleared.add_item(*history.new_servers[0]);
+    result.tenant_change_count += has_new_tenant ? 1 : 0;
+    Customer record = has_new_tenant ? Customer{name, std::move(tenant), now, version} : old_record;
+    record.had_neighbours = has_had_neighbours(spec, old_record, history, plan);
+    const bool is_assigned = has_new_tenant || gains_port(history);
+    if (is_assigned) record.assignment_time = now;
+    if (is_assigned && !record.tenant.empty()) {
+      const auto flows = edit.former_flows.find(name);
+      record.former_flows = flows == edit.former_flows.end() ? make_full_flow_filter() : flows->second;
+      for (const Server* server : history.new_servers) result.assigned_servers.push_back(*server);
+    }
+    if (record != old_record) result.customers.push_back(std::move(record));
   }
   // An empty or shifted column of an inventory changes tenants by mistake, and no rollback restores the rules.
   if (edit.replaced_names.empty() || is_large_share(cleared.get_count(), spec.customers.size()))
@@ -219,6 +259,13 @@ void keep_customers(const Spec& current, Spec& file, std::vector<std::string>& n
     file.servers.push_back(std::move(server));
   }
   std::ranges::sort(file.servers, {}, &Server::get_key);
+}
+
+void record_removed_neighbours(const Spec& current, Spec& merged) {
+  for (const Server& server : select_customer_servers(current, merged.servers)) {
+    if (!loses_neighbours(current, server, find_servers(merged, server.address).size())) continue;
+    std::ranges::lower_bound(merged.customers, server.name, {}, &Customer::server_name)->had_neighbours = true;
+  }
 }
 
 void require_same_customer_servers(const Spec& current, const Spec& merged) {

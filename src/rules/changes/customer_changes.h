@@ -9,6 +9,8 @@ namespace seawall::rules {
 struct CustomerPlan {
   /// The new record of each name that changes. One without a tenant and without rules ends.
   std::vector<Customer> customers;
+  /// The servers that get a tenant, or have one and gain a port, with all their addresses.
+  std::vector<Server> assigned_servers;
   size_t tenant_change_count = 0;
   std::vector<std::string> notes;
   std::vector<std::string> hazards;
@@ -29,6 +31,8 @@ CustomerPlan plan_customer_expiry(const Spec& spec, uint64_t version, int64_t no
 
 /// Gives `file` the customers, their servers and the tokens of `current`.
 void keep_customers(const Spec& current, Spec& file, std::vector<std::string>& notes);
+/// Sets Customer::had_neighbours for each server that shares its address in `current`, and not in `merged`.
+void record_removed_neighbours(const Spec& current, Spec& merged);
 /// Throws an Error if a customer's servers differ in `merged`, as when the file gives their ports to another server.
 void require_same_customer_servers(const Spec& current, const Spec& merged);
 

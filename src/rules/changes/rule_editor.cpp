@@ -448,6 +448,7 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
     validate_blocks(merged);
     validate_rule_overlap(merged);
   }
+  record_removed_neighbours(spec_, merged);
   if (const auto feature = find_unreadable_feature(merged, format_max_)) require_format(format_max_ + 1, *feature);
   append_texts(find_hazards(spec_, merged), attempt.result.hazards);
   append_texts(moves.hazards, attempt.result.hazards);

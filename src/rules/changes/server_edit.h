@@ -36,6 +36,8 @@ struct ServerEdit {
   std::map<std::string, std::string> tenants;
   /// Compare-and-swap: the result of hash_named_servers for `replaced_names`, in the set from which the edit derives.
   std::optional<uint64_t> expected_hash;
+  /// By name, the Customer::former_flows of the servers that the edit assigns. Without an entry, every flow counts.
+  std::map<std::string, Bytes> former_flows;
 
   OmittedSettings get_omitted_settings(size_t index) const {
     return index < omitted_settings.size() ? omitted_settings[index] : OmittedSettings{};

@@ -122,6 +122,12 @@ ApiToken read_token(const TomlTable& table) {
   return token;
 }
 
+Bytes parse_base64(std::string_view text) {
+  std::string decoded;
+  if (!absl::Base64Unescape(std::string(text), &decoded)) throw Error("{} is not Base64", quote_value(text));
+  return {decoded.begin(), decoded.end()};
+}
+
 }  // namespace
 
 Bytes encode_customer_rules(const std::vector<CustomerRule>& rules) {
@@ -189,6 +195,8 @@ std::string format_customer_tables(const Spec& spec) {
     text += fmt::format("rules_version = {}\n", customer.rules_version);
     if (!customer.encoded_rules.empty())
       append_key("rules", format_customer_rules(decode_customer_rules(customer.encoded_rules)).dump());
+    append_key("former_flows", absl::Base64Escape(std::string(to_string_view(customer.former_flows))));
+    if (customer.had_neighbours) text += "had_neighbours = true\n";
   }
   for (const ApiToken& token : spec.tokens) {
     text += "\n[[token]]\n";
@@ -218,6 +226,8 @@ void read_customer_tables(const TomlTable& root, Spec& spec) {
           "`seawall rules remove-server`");
     }
     if (const auto value = table.find("rules")) set_customer_rules(customer, value->parse_string_with(parse_rule_text));
+    if (const auto value = table.find("former_flows")) customer.former_flows = value->parse_string_with(parse_base64);
+    customer.had_neighbours = table.get_boolean("had_neighbours", false);
     spec.customers.push_back(std::move(customer));
   }
   for (const TomlTable& table : root.get_tables("token")) spec.tokens.push_back(read_token(table));

@@ -65,7 +65,7 @@ void visit_fields(auto& codec, Is<Feed> auto& feed) {
 }
 void visit_fields(auto& codec, Is<Customer> auto& customer) {
   codec(customer.server_name, customer.tenant, customer.assignment_time, customer.rules_version, customer.encoded_rules,
-        customer.expiry_time);
+        customer.expiry_time, customer.former_flows, customer.had_neighbours);
 }
 void visit_fields(auto& codec, Is<ApiToken> auto& token) {
   codec(token.name, token.hash, token.scopes, token.tenant, token.creation_time, token.expiry_time);

@@ -26,6 +26,11 @@ struct Customer {
   /// From encode_customer_rules. An edit thus neither decodes nor compiles the rules of other servers.
   Bytes encoded_rules;
   std::optional<int64_t> expiry_time;  ///< The earliest among those rules.
+  /// A flow filter of the sessions that the server's ports had at the assignment. They outlive their server, so they
+  /// may be another tenant's.
+  Bytes former_flows;
+  /// The server has shared its address, so a closed port may have been another tenant's.
+  bool had_neighbours = false;
 
   bool operator==(const Customer&) const = default;
 };

@@ -6,6 +6,7 @@
 #include "attacks/detector.h"
 #include "attacks/join_counter.h"
 #include "attacks/report_builder.h"
+#include "attacks/rule_window.h"
 #include "packet/builder.h"
 #include "rules/formats/parser.h"
 
@@ -215,6 +216,44 @@ TEST_F(AccountingTest, ExtrapolatesJoinsThatOverflowTheRing) {
   EXPECT_NEAR(counts.at("10.1.0.5 udp/27015"), 25'000, 10);
   EXPECT_NEAR(counts.at("10.1.0.0/24"), 100'000, 1);
   EXPECT_THAT(joins.take_counts(rules_), ElementsAre());
+}
+
+TEST(TrafficReportTest, OmitsAServiceUntilItsWindowHasNoPacketOfThePreviousOwner) {
+  rules::Spec spec = rules::parse_rules(kRules, "rules.toml");
+  const auto first_rules = std::make_shared<const rules::RuleSet>(spec);
+  spec.customers = {{.server_name = "first", .tenant = "acme"}};
+  const auto next_rules = std::make_shared<const rules::RuleSet>(spec);
+  SampleWindow window{.duration = TrafficSampler::kWindow};
+  for (const uint16_t port : {27015, 27016}) {
+    window.samples.push_back({.destination = Address::from_ipv4(kServer),
+                              .packet_count = 1,
+                              .destination_port = port,
+                              .protocol = kProtocolUdp});
+  }
+  RuleWindow rule_window;
+  const auto count_services = [&](const RuleWindow::SharedRules& rules, int time_ms) {
+    const auto earlier_rules = rule_window.update_rules(rules, Instant(std::chrono::milliseconds(time_ms)));
+    return build_traffic_report({&window, 1}, *rules, earlier_rules.get()).services.size();
+  };
+  EXPECT_EQ(count_services(first_rules, 1000), 2);
+  EXPECT_EQ(count_services(next_rules, 2000), 1);
+  EXPECT_EQ(count_services(next_rules, 2900), 1);
+  EXPECT_EQ(count_services(next_rules, 3000), 2);
+}
+
+TEST(TrafficReportTest, OmitsAServiceOfATenantThatHadNoOwnerWhenItsWindowBegan) {
+  rules::Spec spec = rules::parse_rules(kRules, "rules.toml");
+  rules::Spec earlier_spec = spec;
+  earlier_spec.servers.clear();
+  const rules::RuleSet earlier_rules(earlier_spec);
+  SampleWindow window{.duration = TrafficSampler::kWindow};
+  window.samples.push_back({.destination = Address::from_ipv4(kServer),
+                            .packet_count = 1,
+                            .destination_port = 27015,
+                            .protocol = kProtocolUdp});
+  EXPECT_EQ(build_traffic_report({&window, 1}, rules::RuleSet(spec), &earlier_rules).services.size(), 1);
+  spec.customers = {{.server_name = "first", .tenant = "acme"}};
+  EXPECT_EQ(build_traffic_report({&window, 1}, rules::RuleSet(spec), &earlier_rules).services.size(), 0);
 }
 
 TEST(EventLogTest, ConvergesInAnyOrder) {

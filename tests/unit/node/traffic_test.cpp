@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <fstream>
 #include <random>
@@ -6,7 +7,9 @@
 #include "node/traffic/traffic_recorder.h"
 #include "node/traffic/traffic_store.h"
 #include "packet/builder.h"
+#include "rules/changes/server_edit.h"
 #include "rules/formats/parser.h"
+#include "rules/model/flow_filter.h"
 #include "tests/unit/lab/temporary_directory.h"
 
 namespace seawall::traffic {
@@ -138,6 +141,56 @@ TEST_F(TrafficRecorderTest, NextProcessContinuesTheOpenSliceAndServesTheLastComp
   EXPECT_EQ(next.find_slice(kStartTime + 5, INT64_MAX), nullptr);
   next.read_samples(rules_, {}, 1000 * (kStartTime + 10));
   EXPECT_EQ(count_forwarded(kStartTime + 5), 200);
+}
+
+TEST_F(TrafficRecorderTest, NextProcessServesTheWholeBacklog) {
+  run_traffic(4 * 60, {{40}, {0}});
+  TrafficRecorder next({}, {});
+  next.restore_slices(recorder_.save_recent_slices());
+  next.read_samples(rules_, {}, 1000 * (kStartTime + 61));
+  ASSERT_NE(next.find_slice(kStartTime, kStartTime), nullptr);
+  EXPECT_EQ(decode_slice(*next.find_slice(kStartTime, kStartTime)).rows[kSiteKey].volume.forwarded_packets, 200);
+}
+
+TEST_F(TrafficRecorderTest, CountsTheFirstPacketsOfAProcessForTheirServer) {
+  const auto rules = std::exchange(rules_, nullptr);
+  run_traffic(0, {});
+  rules_ = rules;
+  run_traffic(20, {{400}, {0}});
+  EXPECT_EQ(get_row("first").volume.forwarded_packets, 2000);
+}
+
+TEST_F(TrafficRecorderTest, GivesAServerNoPacketToThePortOfARemovedNeighbour) {
+  rules::Spec spec = rules_->get_spec();
+  spec.customers = {{.server_name = "alone", .had_neighbours = true}};
+  rules_ = std::make_shared<rules::RuleSet>(spec);
+  run_traffic(0, {});
+  const auto counts = run_traffic(20, {{100, 6}, {300, 6, 27016}});
+  EXPECT_EQ(get_row("alone").volume.forwarded_packets, counts[0]);
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST_F(TrafficRecorderTest, GivesAServerWithoutATenantNoPacketToThePortOfARemovedNeighbour) {
+  rules_ = std::make_shared<rules::RuleSet>(
+      apply_server_edit(rules_->get_spec(), rules::ServerEdit{.removed_servers = {"second"}}));
+  run_traffic(0, {});
+  const auto counts = run_traffic(20, {{100}, {300, 5, 27016}});
+  const uint64_t forwarded_count = get_row("first").volume.forwarded_packets;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(forwarded_count, counts[0]), "forwarded_count");
+}
+
+TEST_F(TrafficRecorderTest, RecordsAFormerFlowOnlyForAForwardedPacketAfterTheAssignment) {
+  rules::Spec spec = rules_->get_spec();
+  spec.customers = {{.server_name = "first", .tenant = "acme", .former_flows = rules::make_full_flow_filter()}};
+  const auto count_flows = [&] {
+    return recorder_.get_continued_flows().list_flows(make_assignment_key(spec.customers[0])).size();
+  };
+  rules_ = std::make_shared<rules::RuleSet>(spec);
+  run_traffic(1, {{400}, {0}});  // The previous rule set may have classified these.
+  run_traffic(1, {{400, 5, 27015, {Reason::kBlockRule}}, {400, 5, 27016}});
+  EXPECT_EQ(count_flows(), 0);
+  run_traffic(1, {{400}, {0}});
+  EXPECT_EQ(count_flows(), 1);
 }
 
 TEST_F(TrafficRecorderTest, KeepsABoundedBacklog) {

@@ -1,4 +1,5 @@
 #include <nlohmann/json.hpp>
+#include <numeric>
 
 #include "rules/formats/customer_format.h"
 #include "rules/formats/formatter.h"
@@ -6,6 +7,7 @@
 #include "rules/formats/server_edit_json.h"
 #include "rules/lookup/customer_matcher.h"
 #include "rules/lookup/rule_set.h"
+#include "rules/model/flow_filter.h"
 #include "tests/unit/rules/random_spec.h"
 #include "tests/unit/rules/rule_editor_fixture.h"
 
@@ -62,6 +64,56 @@ TEST_F(CustomerTest, RulesFollowATransferWhichRestartsTheAssignment) {
   now += 100;
   ASSERT_EQ(put_named("a", std::nullopt, 2, "udp/1000:source").error, "");
   EXPECT_EQ(find_customer(get_spec(), "a")->assignment_time, now - 100) << "the ports are the same";
+}
+
+TEST(FlowFilter, ContainsItsFlowsAndFewOthers) {
+  for (const uint64_t flow_count : {0, 1, 20, 10'000}) {
+    std::vector<uint64_t> flow_hashes(flow_count);
+    std::iota(flow_hashes.begin(), flow_hashes.end(), 0);
+    const Bytes filter = make_flow_filter(flow_hashes);
+    for (const uint64_t flow_hash : flow_hashes) ASSERT_TRUE(may_contain_flow(filter, flow_hash));
+    size_t match_count = 0;
+    for (uint64_t index = 0; index < 100'000; ++index)
+      match_count += may_contain_flow(filter, flow_count + index) ? 1 : 0;
+    EXPECT_LT(match_count, 100) << flow_count;
+  }
+}
+
+TEST_F(CustomerTest, AssignmentRecordsTheFormerFlowsOrElseAllFlows) {
+  EXPECT_TRUE(may_contain_flow(find_customer(get_spec(), "a")->former_flows, 7));
+  const Bytes filter = make_flow_filter(std::array<uint64_t, 1>{8});
+  const ServerEdit edit{
+      .added_servers = {make_server(1, "udp/1001", "a")}, .replaced_names = {"a"}, .former_flows = {{"a", filter}}};
+  ASSERT_EQ(apply_operation(edit).error, "");
+  ASSERT_EQ(put_named("a", "acme", 1, "udp/1001:source").error, "");
+  EXPECT_EQ(find_customer(get_spec(), "a")->former_flows, filter);
+  EXPECT_EQ(parse_rules(format_rules(get_spec()), "backup").customers, get_spec().customers);
+}
+
+TEST_F(CustomerTest, RemovedNeighbourIsRecordedUntilTheServerLeavesTheAddress) {
+  const auto had_neighbours = [&] { return find_customer(get_spec(), "a")->had_neighbours; };
+  ASSERT_EQ(apply_operation(ServerEdit{.replaced_names = {"b"}}, /*is_confirmed=*/true).error, "");
+  EXPECT_TRUE(had_neighbours());
+  ASSERT_EQ(put_named("a", "next", 1, "udp/1000").error, "");
+  EXPECT_TRUE(had_neighbours());
+  EXPECT_EQ(parse_rules(format_rules(get_spec()), "backup").customers, get_spec().customers);
+  ASSERT_EQ(put_named("a", "next", 2, "udp/1000").error, "");
+  EXPECT_FALSE(had_neighbours());
+
+  ASSERT_EQ(push_spec(make_spec(20, "[[server]]\naddress = '192.0.2.2'\nname = 'c'\nservices = 'udp/1'")).error, "");
+  ASSERT_EQ(apply_operation(Push{encode(make_spec(30))}, /*is_confirmed=*/true).error, "");
+  EXPECT_TRUE(had_neighbours());
+}
+
+TEST_F(CustomerTest, ReplacementOfOneOfTwoAddressesNeedsConfirmation) {
+  ServerEdit second_address{.added_servers = {make_server(2, "udp/1000", "a")}};
+  set_tenant(second_address, "a", "acme");
+  ASSERT_EQ(apply_operation(second_address).error, "");
+  ServerEdit replacement{.added_servers = {make_server(2, "udp/1000", "c")}, .replaces_existing = true};
+  set_tenant(replacement, "c", "next");
+  EXPECT_THAT(apply_operation(replacement).error, HasSubstr("get another name"));
+  EXPECT_EQ(apply_operation(replacement, /*is_confirmed=*/true).status, ChangeStatus::kApplied);
+  EXPECT_EQ(describe_customer("a"), "acme 1");
 }
 
 TEST_F(CustomerTest, TheNextCustomerInheritsNothing) {

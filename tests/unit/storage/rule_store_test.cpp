@@ -1,3 +1,7 @@
+#include <gtest/gtest-spi.h>
+
+#include "rules/formats/codec.h"
+#include "rules/formats/parser.h"
 #include "tests/unit/storage/storage_fixture.h"
 
 namespace seawall::storage {
@@ -50,6 +54,31 @@ TEST_F(RuleStoreTest, DamagedFileFallsBackToTheHistory) {
   }
   disk.files.at("rules").content.pop_back();
   EXPECT_EQ(load_rule_version(), 10);
+}
+
+TEST_F(RuleStoreTest, HistoryHasSetsOfFormat4UnderNamesThatEarlierReleasesIgnore) {
+  rules::Spec spec = rules::parse_rules("version = 1\n[[protected]]\nprefix = '192.0.2.0/24'\n", "test");
+  spec.tokens = {{.name = "panel", .hash = Bytes(32), .scopes = kTenantScopes}};
+  for (uint64_t version = 1; version <= 40; ++version) {
+    replication::RuleSet rule_set = make_rule_set(version);
+    if (version < 40) rule_set.content = std::make_shared<const Bytes>(rules::encode(spec));
+    rules.add_to_history(rule_set);
+  }
+  EXPECT_THAT(disk.list_files(), testing::Contains(testing::MatchesRegex("rules-history-[0-9]{20}")).Times(1));
+  EXPECT_EQ(rules.list_history().size(), RuleStore::kHistorySizeMax);
+  EXPECT_EQ(rules::decode(*rules.find_in_history(39).value().content), spec);
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST_F(RuleStoreTest, HistoryHasSetsOfFormat3UnderNamesThatCommit6a3d1ebIgnores) {
+  const rules::Spec spec = rules::parse_rules(
+      "version = 1\n[[protected]]\nprefix = '192.0.2.0/24'\n[[rule]]\nname = 'a'\naction = 'exempt'\nsource = "
+      "'198.51.100.1'\n",
+      "test");
+  ASSERT_EQ(rules::choose_format(spec), 3);
+  rules.add_to_history({.id = {1}, .content = std::make_shared<const Bytes>(rules::encode(spec))});
+  const bool is_listed = disk.files.contains("rules-history-00000000000000000001");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_listed), "is_listed");
 }
 
 TEST_F(RuleStoreTest, HistoryKeepsTheNewestSets) {

@@ -1,0 +1,25 @@
+# Which sessions a tenant sees
+
+**Problem.** Sessions outlive their server, so a port's next tenant must not be shown the previous one's players. The first rule derived a session's last refresh from `active_until`, the current
+timeouts, and the tick minus a wall-clock age. A tester broke it in six ways, two of them without a fault.
+
+| Option | Why not |
+|---|---|
+| Record the tick and the timeouts of the assignment | A class move, an import and a resubmission after a recovery all give a session a new value without a packet. A strong refresh and an insert also spread their extensions by different hashes, which differ by up to 6% of the timeout. |
+| A bit in the session that only packets set | Entries have no spare bit that f719d86 could read. The parity of `active_until` would do, but resubmissions are refreshes too, and the assignment would need a pass whose end is recorded. |
+| Each node keeps the keys that it had at the assignment | Lost by a restart, and absent from a backup |
+| Show only sessions of which a packet was sampled | Safe, but every idle player of every tenant would be missing on a busy site |
+| **Record the former flows in the rule set** | Chosen |
+
+**Design.** The node that receives an edit scans its table if the edit assigns a server. It first proves that it is current, because a paused or cut-off node would miss sessions. It sends a Bloom filter of the flows on its ports. The primary stores it as `Customer::former_flows`, so it is replicated,
+stored and backed up with the assignment. A session outside the filter started later, and is shown at once. One inside is shown only if some node's `TrafficRecorder` has sampled a forwarded packet of it under
+this assignment (`ContinuedFlows`). No clock, tick or timeout takes part.
+
+Every gap fails towards hiding: an edit that arrives without a filter, because its node's set was outdated or it exceeds 2 million flows, records a filter of all flows. A false positive (under 0.1%), or a restart
+of the node that saw the packet, hides a session until its next sampled packet.
+
+**Costs.** One scan of the table for each edit that assigns a server, at the receiving node, so other edits do not wait; a node that is not `ready` answers 503. A scan of 25 million sessions takes 0.55 s, by the time of a listing. The filter takes 2 bytes per session that the ports had,
+usually none, and stays until the next assignment. A listing that meets a former flow asks every node once. A player who was connected at the assignment appears after a sampled packet instead of after the next refresh:
+seconds instead of minutes if active, but possibly never if nearly idle on a site that samples a few percent.
+
+**Not covered.** A session that starts between the scan and the activation, while the request runs, counts as the new tenant's. So does one that an operator imports from before the assignment if it had expired by then.

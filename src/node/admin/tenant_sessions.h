@@ -1,0 +1,19 @@
+/// Which sessions on a server's ports are its tenant's. Those that the ports had at the assignment are recorded in the
+/// rule set, and stay hidden until a node has forwarded a packet of theirs. See journal/sessions-of-a-tenant.md.
+#pragma once
+
+#include <functional>
+
+#include "node/admin/admin_api.h"
+#include "rules/changes/server_edit.h"
+
+namespace seawall {
+
+/// Sets `edit.former_flows`. If the edit assigns a server, this waits until the node is current and scans the session
+/// table. It throws HttpError 503 if either fails.
+void record_former_flows(AdminApi& api, rules::ServerEdit& edit);
+
+/// Returns a test of whether the tenant of `customer` may see a session of that server. It may ask the other nodes.
+std::function<bool(const SessionKey&)> make_ownership_test(AdminApi& api, const rules::Customer& customer);
+
+}  // namespace seawall
