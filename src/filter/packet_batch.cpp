@@ -6,7 +6,6 @@
 #include <cstring>
 
 #include "base/error.h"
-#include "base/prefetch.h"
 #include "filter/index_groups.h"
 #include "filter/shared_state.h"
 #include "packet/parser.h"
@@ -17,8 +16,6 @@ namespace {
 using rules::HeaderScreen;
 
 constexpr PerPacket<Verdict> kEstablishedVerdicts{};
-/// The datagrams of a read exceed the L1 cache.
-constexpr size_t kDatagramPrefetchDistance = 8;
 
 /// Returns a bit for each of kIndexGroupSize `results` that has no session.
 unsigned find_misses(const SessionHit* results) {
@@ -81,7 +78,6 @@ void PacketBatch::read_datagrams(std::span<const ByteView> input, const KeyedHas
   const std::span<const ByteView> input = datagrams;
   for (size_t index = 0; index < input.size(); ++index) {
     const ByteView datagram = input[index];
-    prefetch_memory(input[std::min(index + kDatagramPrefetchDistance, input.size() - 1)].data() + kPlainIpOffset);
     const auto store = [&](const Packet& packet) __attribute__((always_inline)) {
       store_packet(index, datagram.data(), packet, hash, screen);
     };

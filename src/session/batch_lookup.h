@@ -31,15 +31,8 @@ class BatchLookup {
   [[gnu::always_inline]] void find_keys(Visitor visitor) {
     Slot* const first_slot = slots_.get_slots(0).data();
     const size_t bucket_count = slots_.get_bucket_count();
-    Probe* pending_end = probes_.data();
+    Probe* pending_end = key_filter_ == nullptr ? select_by_low_port() : select_by_key_filter();
     Probe* candidate_end = candidates_.data();
-    uint32_t index = 0;
-    for (const HashedKey& key : keys_) {
-      *pending_end = {first_slot + reduce_to_range(key.hash, bucket_count) * SlotArray::kSlotsPerBucket,
-                      static_cast<uint32_t>(key.address_word >> 32), index++};
-      pending_end += to_opaque_count(low_ports_.may_contain(key.low_port_cell));
-    }
-    if (key_filter_ != nullptr) pending_end = apply_key_filter(pending_end);
     const auto probe_count = static_cast<size_t>(pending_end - probes_.data());
 #pragma GCC unroll 4
     for (const Probe& probe : std::span(probes_.data(), std::min(probe_count, kPrefetchDistance)))
@@ -81,22 +74,57 @@ class BatchLookup {
     uint32_t index;
   };
 
-  /// Keeps the probes whose keys may have a slot, and returns their end.
-  [[gnu::noinline]] Probe* apply_key_filter(Probe* pending_end) {
-    const Slot* const first_slot = slots_.get_slots(0).data();
-    const auto* const cells = key_filter_->get_cells();
-    const HashedKey* const keys = keys_.data();
-    const auto locate_cell = [=](const Probe& probe) {
-      return &cells[static_cast<size_t>(probe.slots - first_slot) / SlotArray::kSlotsPerBucket];
-    };
-    for (const Probe& probe : std::span(probes_.data(), pending_end)) prefetch_memory(locate_cell(probe));
-    Probe* kept_end = probes_.data();
-    for (const Probe probe : std::span(probes_.data(), pending_end)) {
-      const KeyFilter::Bits bits = KeyFilter::get_bits(keys[probe.index].hash);
-      *kept_end = probe;
-      kept_end += to_opaque_count((locate_cell(probe)->load(std::memory_order_relaxed) & bits) == bits);
+  [[gnu::always_inline]] static Probe make_probe(Slot* first_slot, size_t bucket_count, const HashedKey& key,
+                                                 uint32_t index) {
+    return {first_slot + reduce_to_range(key.hash, bucket_count) * SlotArray::kSlotsPerBucket,
+            static_cast<uint32_t>(key.address_word >> 32), index};
+  }
+
+  // These two write the probes of the keys that may have a slot, and return their end.
+
+  [[gnu::always_inline]] Probe* select_by_low_port() {
+    Slot* const first_slot = slots_.get_slots(0).data();
+    const size_t bucket_count = slots_.get_bucket_count();
+    Probe* pending_end = probes_.data();
+    uint32_t index = 0;
+    for (const HashedKey& key : keys_) {
+      *pending_end = make_probe(first_slot, bucket_count, key, index++);
+      pending_end += to_opaque_count(low_ports_.may_contain(key.low_port_cell));
     }
-    return kept_end;
+    return pending_end;
+  }
+
+  [[gnu::noinline]] Probe* select_by_key_filter() {
+    const size_t bucket_count = slots_.get_bucket_count();
+    const auto* const cells = key_filter_->get_cells();
+    const LowPortIndex& low_ports = low_ports_;
+    const std::span<const HashedKey> keys = keys_;
+    // NOLINTBEGIN(*-member-init): written before they are read
+    std::array<const HashedKey*, kKeyCountMax> selected_keys;
+    std::array<const std::atomic<KeyFilter::Bits>*, kKeyCountMax> selected_cells;
+    // NOLINTEND(*-member-init)
+    size_t count = 0;
+    for (const HashedKey& key : keys) {
+      selected_keys[count] = &key;
+      selected_cells[count] = &cells[reduce_to_range(key.hash, bucket_count)];
+      count += to_opaque_count(low_ports.may_contain(key.low_port_cell));
+    }
+    // The fewer instructions separate the prefetches, the more page walks overlap.
+#pragma GCC unroll 8
+    for (size_t position = 0; position < count; ++position) prefetch_memory(selected_cells[position]);
+    size_t kept_count = 0;
+    for (size_t position = 0; position < count; ++position) {
+      const HashedKey* const key = selected_keys[position];
+      const KeyFilter::Bits bits = KeyFilter::get_bits(key->hash);
+      selected_keys[kept_count] = key;
+      kept_count += to_opaque_count((selected_cells[position]->load(std::memory_order_relaxed) & bits) == bits);
+    }
+    Slot* const first_slot = slots_.get_slots(0).data();
+    Probe* pending_end = probes_.data();
+    for (const HashedKey* key : std::span(selected_keys.data(), kept_count)) {
+      *pending_end++ = make_probe(first_slot, bucket_count, *key, key - keys.data());
+    }
+    return pending_end;
   }
 
   /// Returns a bit for each slot of the probe's bucket that has its tag. The vector loads race with the writer, but

@@ -13,7 +13,8 @@ namespace seawall {
 namespace {
 
 constexpr uint64_t kStrongBits = SlotState::pack_proof(ProofLevel::kStrong);
-constexpr size_t kPrefetchDistance = 32;
+/// Looking up this many keys takes as long as a cache miss with its page walk.
+constexpr size_t kPrefetchDistance = 128;
 /// One in this many look-ups of an uncached session makes it the candidate of its line, or inserts it if it is that.
 constexpr uint32_t kInsertionPeriod = 4;
 /// The cache is emptied once in this many ticks, long before a truncated active_until comes round again.
