@@ -4,6 +4,7 @@
 #include <array>
 #include <chrono>
 #include <optional>
+#include <thread>
 #include <utility>
 
 #include "io/clock.h"
@@ -17,14 +18,15 @@ namespace seawall {
 /// A wake-up and its system calls cost as much as a few hundred packets, so without this a worker at a tenth of its
 /// capacity is busy all the time. A datagram that arrives after a pause, or behind a backlog, is never delayed.
 ///
-/// Each sleep's timer is armed before the preceding sleep. The kernel then programs the hardware timer once per
-/// wake-up, not three times, and in a virtual machine each time is a VM exit. See journal/paced-wake-ups.md.
+/// While every read finds datagrams, each sleep's timer is armed before the preceding sleep. The kernel then programs
+/// the hardware timer once per wake-up, not three times, and in a virtual machine each time is a VM exit. See
+/// journal/paced-wake-ups.md.
 class ReceivePacer {
  public:
   struct Sleep {
     Instant deadline;
     bool is_armed = false;  ///< The previous sleep has armed a timer for `deadline`.
-    Instant next_deadline;
+    std::optional<Instant> next_deadline;
   };
 
   explicit ReceivePacer(Duration interval) : interval_(interval) {
@@ -32,10 +34,10 @@ class ReceivePacer {
   }
 
   /// Returns the time between two reads if the first and its processing took `work`. The longer wait saves CPU time
-  /// only in a reader that uses over an eighth of a core. It ends early enough that waiting and processing together
+  /// only in a reader that uses over a sixteenth of a core. It ends early enough that waiting and processing together
   /// take at most three intervals.
   Duration compute_period(Duration work) const {
-    return std::clamp(std::min(8 * work, 3 * interval_ - work), interval_, 2 * interval_);
+    return std::clamp(std::min(16 * work, 3 * interval_ - work), interval_, 2 * interval_);
   }
 
   /// Sleeps until the next read is due, for at most `timeout`.
@@ -43,9 +45,10 @@ class ReceivePacer {
     const Instant now = read_clock();
     const std::optional<Sleep> sleep = schedule_sleep(now, timeout);
     if (!sleep) return;
+    if (!sleep->next_deadline) return std::this_thread::sleep_for(sleep->deadline - now);
     auto& [timer, next_timer] = *timers_;  // NOLINT(bugprone-unchecked-optional-access): `interval_` is not zero
     pollfd entry = sleep->is_armed ? next_timer_entry_ : timer.start_timeout(sleep->deadline - now);
-    next_timer_entry_ = next_timer.start_timeout(sleep->next_deadline - now);
+    next_timer_entry_ = next_timer.start_timeout(*sleep->next_deadline - now);
     std::swap(timer, next_timer);
     poll(&entry, 1, -1);
   }
@@ -58,8 +61,15 @@ class ReceivePacer {
     const bool is_armed = armed_deadline_ > now + sleep_min && armed_deadline_ <= now + std::min(timeout, period);
     if (!is_armed && period_start_ + period <= now + sleep_min) return std::nullopt;
     const Instant deadline = is_armed ? armed_deadline_ : now + std::min(period_start_ + period - now, timeout);
+    if (std::exchange(was_idle_, false)) return Sleep{deadline};
     armed_deadline_ = deadline + period;
     return Sleep{deadline, is_armed, armed_deadline_};
+  }
+
+  /// Records that a read found the queues empty, which ends the periodic reads.
+  void record_empty_read() {
+    was_idle_ = true;
+    armed_deadline_ = {};
   }
 
   /// Records that a read which began at `read_time` returned `count` datagrams, and whether it left more queued.
@@ -81,6 +91,7 @@ class ReceivePacer {
   Instant period_start_;  ///< The last read that followed no backlog.
   bool has_backlog_ = false;
   bool should_wait_ = false;
+  bool was_idle_ = false;  ///< A read has been empty since the last sleep.
   Instant armed_deadline_;
   /// Between two sleeps, the first expires at `armed_deadline_`.
   std::optional<std::array<PollTimer, 2>> timers_;

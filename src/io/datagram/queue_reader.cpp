@@ -26,7 +26,10 @@ std::span<const Datagram> QueueReader::receive(Duration timeout) {
   pacer_.wait_for_next_read(timeout);
   batch_.clear();
   Instant read_time = read_queues();
-  if (batch_.get_datagrams().empty() && timeout > Duration{} && wait_for_input(timeout)) read_time = read_queues();
+  if (batch_.get_datagrams().empty()) {
+    pacer_.record_empty_read();
+    if (timeout > Duration{} && wait_for_input(timeout)) read_time = read_queues();
+  }
   pacer_.record_read(read_time, batch_.get_datagrams().size(), backlog_.has_value());
   return batch_.get_datagrams();
 }

@@ -195,7 +195,8 @@ TEST(ReceivePacer, DoesNotSleepAfterSparseReads) {
 
 TEST(ReceivePacer, WaitsLongerOnlyUnderLoadAndBoundsTheDelay) {
   const ReceivePacer pacer(200us);
-  EXPECT_EQ(pacer.compute_period(20us), 200us);
+  EXPECT_EQ(pacer.compute_period(10us), 200us);
+  EXPECT_EQ(pacer.compute_period(20us), 320us);
   EXPECT_EQ(pacer.compute_period(100us), 400us);
   for (Duration work{}; work <= 400us; work += 10us) EXPECT_LE(pacer.compute_period(work) + work, 600us);
 }
@@ -249,6 +250,17 @@ TEST_F(BusyReceivePacer, ReplacesATimerThatIsLaterThanTheTimeoutOrThePeriod) {
   pacer_.record_read(kReadTime + 570us, 1, false);
   EXPECT_THAT(pacer_.schedule_sleep(kReadTime + 580us, 1s),
               Optional(FieldsAre(kReadTime + 770us, false, kReadTime + 970us)));
+}
+
+TEST_F(BusyReceivePacer, SleepsAWholePeriodAndArmsNoTimerAheadAfterAnEmptyRead) {
+  pacer_.schedule_sleep(kReadTime + 100us, 1s);
+  pacer_.record_empty_read();
+  pacer_.record_read(kReadTime + 550us, 1, false);
+  EXPECT_THAT(pacer_.schedule_sleep(kReadTime + 650us, 1s),
+              Optional(FieldsAre(kReadTime + 950us, false, std::nullopt)));
+  pacer_.record_read(kReadTime + 950us, 1, false);
+  EXPECT_THAT(pacer_.schedule_sleep(kReadTime + 1050us, 1s),
+              Optional(FieldsAre(kReadTime + 1350us, false, kReadTime + 1750us)));
 }
 
 TEST_F(BusyReceivePacer, DoesNotSleepWhenProcessingTakesThePeriod) {
