@@ -94,6 +94,8 @@ void Replica::set_table_writable(bool is_writable) { parts_->snapshot_loader.set
 
 void Replica::set_worker_backlog(bool has_backlog) { parts_->core.local.has_worker_backlog = has_backlog; }
 
+void Replica::set_worker_busy(bool is_busy) { parts_->core.local.has_busy_worker = is_busy; }
+
 void Replica::set_backlog_age(Duration age, Instant now) {
   parts_->advance_to(now);
   parts_->health.handle_backlog_age(age);

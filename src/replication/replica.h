@@ -58,6 +58,8 @@ class Replica {
   void set_table_writable(bool is_writable);
   /// Tells whether packets are queueing for a worker. Snapshots are then served slowly, to leave it the CPU time.
   void set_worker_backlog(bool has_backlog);
+  /// Tells whether a worker uses much of a core. This node then sends fewer and larger batches and submissions.
+  void set_worker_busy(bool is_busy);
   /// Reports the highest DatagramPort::get_backlog_age since the previous call. A filter that is too slow withdraws.
   void set_backlog_age(Duration age, Instant now);
   /// Tells whether a packet worker has stopped running. Peers then see the node as down, as routers do.

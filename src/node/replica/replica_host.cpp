@@ -23,7 +23,7 @@ namespace {
 
 using replication::Replica;
 
-/// Workers do not wake this thread for a dirty bit or a released rule set, so it polls for them.
+/// Workers do not wake this thread for a dirty bit or a released rule set, nor busy ones for a session, so it polls.
 constexpr std::chrono::milliseconds kWorkerPollInterval{4};
 /// A wake-up costs as much as 300 packets, so a busy filter reads its messages only this often, unless they are so
 /// many that it could fall behind. See journal/fixed-cost.md.
@@ -305,6 +305,7 @@ void ReplicaHost::poll_workers() {
   replica_->set_last_packet_time(workers_.get_last_packet_instant());
   replica_->set_last_unspread_copy_time(workers_.get_last_unspread_copy_instant());
   replica_->set_worker_backlog(workers_.has_backlog(read_clock()));
+  replica_->set_worker_busy(workers_.get_highest_load() != WorkerLoad::kLow);
   replica_->set_backlog_age(workers_.take_backlog_age(), read_clock());
   workers_.record_replication_heartbeat(read_clock());
   rules_.complete_activation(*replica_, workers_.release_states());

@@ -96,7 +96,8 @@ class WorkerPool::Worker final : public WorkerHandle {
   size_t submit_sessions(std::span<const ConfirmedSession> confirmed) override {
     if (confirmed.empty()) return 0;
     const size_t count = sessions.push(confirmed.data(), confirmed.size());
-    pool_.replication_wakeup_.notify();
+    // A busy worker has sessions after every batch, so it leaves them for the replication thread's next poll.
+    if (progress.load.load(std::memory_order_relaxed) == WorkerLoad::kLow) pool_.replication_wakeup_.notify();
     return count;
   }
 

@@ -31,6 +31,11 @@ class LocalState {
   /// Returns true if the replicated capacity is above this node's. It then neither follows the log, leads nor serves.
   [[nodiscard]] bool lacks_capacity() const { return store_.get_state().max_sessions > report.max_sessions; }
   [[nodiscard]] Store::DirtyBits get_dirty_bit_policy() const;
+  /// Returns the shortest time between two batches or submissions of inserts. Each one wakes several threads on every
+  /// voter, so a node whose workers need the CPU time sends fewer. See journal/tracker-costs.md.
+  [[nodiscard]] Duration get_batch_interval_min() const {
+    return has_busy_worker ? kBusyBatchInterval : kBatchIntervalMin;
+  }
 
   /// Without the fields that summarize() derives.
   Summary summary;
@@ -66,6 +71,7 @@ class LocalState {
   /// Written by Drain: this drained filter serves as a degraded one, because it knows of no replacement.
   bool is_standby = false;
   bool has_worker_backlog = false;
+  bool has_busy_worker = false;
   /// The disk has an image that this process could not read to its end.
   bool has_unread_image = false;
   /// Written by DeferredImage.

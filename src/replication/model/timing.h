@@ -14,6 +14,7 @@ inline constexpr Instant kNever = Instant::min();
 // ---- Intervals that affect only speed and availability ----
 
 inline constexpr Duration kBatchIntervalMin = std::chrono::milliseconds(1);
+inline constexpr Duration kBusyBatchInterval = std::chrono::milliseconds(4);
 /// A choice among all peers is made at most this often.
 inline constexpr Duration kEvaluationInterval = std::chrono::milliseconds(5);
 inline constexpr Duration kLeaderTimeout = std::chrono::milliseconds(150);

@@ -47,6 +47,8 @@ size_t InsertQueue::add(std::span<const SessionEntry> entries, InsertKind kind) 
     if (lane.submissions.empty() || lane.submissions.back().entry_count >= submission_size ||
         clock_.has_elapsed(lane.submissions.back().origin_time, kPeerTimeout)) {
       lane.submissions.push_back({is_adopted ? SubmitKind::kAdopted : SubmitKind::kConfirmed, clock_.get_now()});
+      // Strong and weak entries alternate in short runs, and malloc is slow in the heap that holds the log's ring.
+      lane.submissions.back().entries.reserve(std::min(entries.size() - taken_count, submission_size) * kIpv6EntrySize);
     }
     Submission& submission = lane.submissions.back();
     auto run =
@@ -96,7 +98,7 @@ void InsertQueue::submit_inserts() {
     counters_.delays.submission.record_delay(clock_.get_now() - completed->origin_time);
   }
   drop_outdated();
-  const Duration send_interval = std::max(kBatchIntervalMin, peers_.get_batch_interval() / 2);
+  const Duration send_interval = std::max(local_.get_batch_interval_min(), peers_.get_batch_interval() / 2);
   if (get_entry_count() != 0 && view_.find_primary() && clock_.poll_timer(send_time_, send_interval)) {
     for (Lane& lane : lanes_) {
       while (!lane.submissions.empty() && submitter_.get_free_count() > 0 &&

@@ -216,8 +216,9 @@ void Sequencer::sequence_entries(const QueuedSubmit& submit, ByteView entries, c
 }
 
 void Sequencer::append_batch(std::vector<Record> records) {
+  const Duration interval = std::max(local_.get_batch_interval_min(), peers_.get_batch_interval());
   if (records.empty() && pending_entries_.size() < options_.chunk_bytes &&
-      (pending_entries_.empty() || !clock_.poll_timer(append_time_, peers_.get_batch_interval()))) {
+      (pending_entries_.empty() || !clock_.poll_timer(append_time_, interval))) {
     return;
   }
   const Batch batch{.previous = store_.get_stored(),
