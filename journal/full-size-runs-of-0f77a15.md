@@ -14,7 +14,7 @@ Every run failed: `player-heavy` allows a p99 delay of 1 ms.
 | `novagrid`, 7104 | 0f77a15 | 1,229, with 39 stalls | 2.47 | 40 | 1.97 million, up to 5 s. A tracker also exceeded 2 GiB. |
 
 **Lead.** In all four runs with late sessions, the first was 43.1 to 44.4 s after the start, although the two scenarios' ramps have different rates.
-So the trigger is probably a timer, not the load. It was not traced.
+So the trigger is probably a timer, not the load. [Later profiles](tracker-costs.md#what-begins-at-43-s) point to the table reaching 90% instead.
 
 ## Commit b1d23ac, on a quiet host
 
