@@ -110,6 +110,7 @@ Tick FlowAdmission::get_tick() {
   for (const Candidate* candidate : undecided) {
     BudgetTable::prefetch(candidate->budget);
     state_.join_credits.prefetch(candidate->port_hash);
+    if (candidate->traffic_class == TrafficClass::kQuery) state_.admitted_queries.prefetch(candidate->flow_hash);
     prefetch_memory(&state_.budgets.find_server_totals(candidate->server.index, candidate->service->entry_index));
   }
   const auto hinted_end = std::remove_if(closed.begin(), closed.end(), [this](const Candidate* candidate) {
