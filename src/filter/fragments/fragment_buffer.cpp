@@ -1,6 +1,5 @@
 #include "filter/fragments/fragment_buffer.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -42,6 +41,7 @@ using ListHook = boost::intrusive::list_base_hook<boost::intrusive::tag<Tag>,
 struct ByPart;
 struct BySource;
 struct ByChange;
+struct ByHash;
 struct Source;
 
 /// A fragment that this filter has received, or that `holder` has reported.
@@ -63,7 +63,55 @@ struct HeldFragment {
   bool is_grouped = false;  ///< A FragmentGroup has counted it.
 };
 
-struct Datagram : ListHook<ByPart>, ListHook<BySource>, ListHook<ByChange> {
+template <typename Node, typename Tag>
+using List = boost::intrusive::list<Node, boost::intrusive::base_hook<ListHook<Tag>>,
+                                    boost::intrusive::constant_time_size<false>>;
+
+/// Owns a shard's nodes, by their member `hash`. The buckets are fixed and doubly linked, so a bucket can be
+/// prefetched, an erasure reads nothing but its node, and there is no rehash.
+template <typename Node>
+class NodeTable {
+ public:
+  NodeTable() = default;
+  NodeTable(const NodeTable&) = delete;
+  NodeTable& operator=(const NodeTable&) = delete;
+  ~NodeTable() {
+    for (auto& bucket : buckets_) bucket.clear_and_dispose(std::default_delete<Node>());
+  }
+
+  bool is_empty() const { return node_count_ == 0; }
+  void prefetch_bucket(uint64_t hash) const { prefetch_memory(&buckets_[get_bucket_index(hash)]); }
+
+  Node* find_node(uint64_t hash) {
+    for (Node& node : buckets_[get_bucket_index(hash)]) {
+      if (node.hash == hash) return &node;
+    }
+    return nullptr;
+  }
+  /// No node may have `hash` yet.
+  Node& insert_node(uint64_t hash) {
+    Node& node = *std::make_unique<Node>().release();
+    node.hash = hash;
+    buckets_[get_bucket_index(hash)].push_back(node);  // push_front would read the first node.
+    ++node_count_;
+    return node;
+  }
+  void erase_node(Node& node) {
+    std::default_delete<Node>()(&node);  // Its hooks unlink it.
+    --node_count_;
+  }
+
+ private:
+  /// A full shard has under two nodes per bucket.
+  static constexpr size_t kBucketCount = 8192;
+
+  static size_t get_bucket_index(uint64_t hash) { return reduce_to_range(hash, kBucketCount); }
+
+  std::array<List<Node, ByHash>, kBucketCount> buckets_;
+  size_t node_count_ = 0;
+};
+
+struct Datagram : ListHook<ByHash>, ListHook<ByPart>, ListHook<BySource>, ListHook<ByChange> {
   bool has_first_fragment() const { return !fragments.empty() && fragments.front().range.offset == 0; }
 
   bool has_frames() const {
@@ -109,19 +157,16 @@ struct Datagram : ListHook<ByPart>, ListHook<BySource>, ListHook<ByChange> {
   absl::InlinedVector<HeldFragment, 3> fragments;  ///< By offset.
 };
 
-template <typename Tag>
-using DatagramList = boost::intrusive::list<Datagram, boost::intrusive::base_hook<ListHook<Tag>>,
-                                            boost::intrusive::constant_time_size<false>>;
-
 /// Datagrams from the oldest to the newest, and their memory.
 template <typename Tag>
 struct DatagramQueue {
-  DatagramList<Tag> datagrams;
+  List<Datagram, Tag> datagrams;
   size_t size = 0;
 };
 
 /// A remote address and a server.
-struct Source : DatagramQueue<BySource> {
+struct Source : ListHook<ByHash>, DatagramQueue<BySource> {
+  uint64_t hash = 0;  ///< From AddressIndex::hash_pair.
   TokenBucket notice_budget{};
   size_t datagram_count = 0;
   bool has_passed_first_fragment = false;
@@ -169,9 +214,9 @@ class FragmentBuffer::Shard {
 
   void release_fragment(const FragmentHeader& header, uint64_t pair_hash, std::vector<FragmentGroup>& groups) {
     const std::scoped_lock lock(mutex_);
-    const auto position = datagrams_.find(hash_datagram(header.key, pair_hash));
-    if (position == datagrams_.end()) return;
-    Datagram& datagram = *position->second;
+    Datagram* const found = datagrams_.find_node(hash_datagram(header.key, pair_hash));
+    if (found == nullptr) return;
+    Datagram& datagram = *found;
     auto* fragment = std::ranges::find(datagram.fragments, header.range, &HeldFragment::range);
     if (fragment == datagram.fragments.end() || fragment->frame.empty()) return;
     groups.push_back({.outcome = Outcome::kReleased, .key = header.key, .next_hop = datagram.next_hop});
@@ -216,31 +261,35 @@ class FragmentBuffer::Shard {
   Datagram* find_or_insert_datagram(const Arrival& arrival, Instant now) {
     const uint64_t pair_hash = arrival.summary.pair_hash;
     const uint64_t hash = hash_datagram(arrival.header.key, pair_hash);
+    datagrams_.prefetch_bucket(hash);
+    sources_.prefetch_bucket(pair_hash);
     Charge charge = arrival.charge;
-    if (const auto position = datagrams_.find(hash); position != datagrams_.end()) {
-      // Another worker has inserted the datagram since charge_fragment.
+    Source* source =
+        get_source_count(pair_hash).load(std::memory_order_relaxed) == 0 ? nullptr : sources_.find_node(pair_hash);
+    if (Datagram* const found = source != nullptr ? datagrams_.find_node(hash) : nullptr) {
+      // With a budget, another worker has inserted the datagram since charge_fragment.
       if (charge.budget != nullptr) charge.budget->refund_datagram(arrival.summary.target);
-      return position->second.get();
+      return found;
     }
     if (arrival.header.range.size == 0) return nullptr;
     if (charge.outcome == Charge::Outcome::kDeferred) {
-      charge = buffer_.charge_datagram(arrival.summary, find_usage(pair_hash), to_bucket_time(now));
+      const SourceUsage usage =
+          source != nullptr ? SourceUsage{source->datagram_count, source->has_passed_first_fragment} : SourceUsage{};
+      charge = buffer_.charge_datagram(arrival.summary, usage, to_bucket_time(now));
     }
     if (charge.outcome == Charge::Outcome::kRefused) return nullptr;
-    if (datagrams_.empty()) buffer_.used_shard_count_.fetch_add(1, std::memory_order_relaxed);
-    Datagram& datagram = *(datagrams_[hash] = std::make_unique<Datagram>());
+    if (datagrams_.is_empty()) buffer_.used_shard_count_.fetch_add(1, std::memory_order_relaxed);
+    if (source == nullptr) {
+      get_source_count(pair_hash).fetch_add(1, std::memory_order_relaxed);
+      source = &sources_.insert_node(pair_hash);
+    }
+    Datagram& datagram = datagrams_.insert_node(hash);
     datagram.key = arrival.header.key;
-    datagram.hash = hash;
     datagram.charged_budget = charge.budget;
     datagram.charged_target = arrival.summary.target;
     if (charge.budget != nullptr) datagram.refund_end = now + kRefundDuration;
     datagram.pair_hash = pair_hash;
-    std::unique_ptr<Source>& source = sources_[pair_hash];
-    if (!source) {
-      source = std::make_unique<Source>();
-      buffer_.source_counts_[pair_hash % kSourceSlotCount].fetch_add(1, std::memory_order_relaxed);
-    }
-    datagram.source = source.get();
+    datagram.source = source;
     datagram.source->datagrams.push_back(datagram);
     ++datagram.source->datagram_count;
     set_part(datagram, charge.part, now);
@@ -248,10 +297,8 @@ class FragmentBuffer::Shard {
     return &datagram;
   }
 
-  SourceUsage find_usage(uint64_t pair_hash) const {
-    const auto source = sources_.find(pair_hash);
-    if (source == sources_.end()) return {};
-    return {source->second->datagram_count, source->second->has_passed_first_fragment};
+  std::atomic<uint8_t>& get_source_count(uint64_t pair_hash) const {
+    return buffer_.source_counts_[pair_hash % kSourceSlotCount];
   }
 
   void set_part(Datagram& datagram, Part part, Instant now) {
@@ -301,26 +348,39 @@ class FragmentBuffer::Shard {
     }
   }
 
+  /// Datagrams expire and are evicted in the order of their part, when their memory has left the cache.
+  void prefetch_for_erasure(Datagram& datagram) {
+    prefetch_memory(datagram.source);
+    prefetch_memory(&get_source_count(datagram.pair_hash));
+    for (const HeldFragment& fragment : datagram.fragments) prefetch_memory(fragment.frame.data());
+    auto& datagrams = parts_.at(datagram.part).datagrams;
+    const auto next = std::next(datagrams.iterator_to(datagram));
+    if (next == datagrams.end()) return;
+    for (size_t offset = 0; offset < sizeof(Datagram); offset += 64) {
+      prefetch_memory(reinterpret_cast<const uint8_t*>(&*next) + offset);
+    }
+  }
+
   void erase_datagram(Datagram& datagram, std::vector<FragmentGroup>& groups) {
+    prefetch_for_erasure(datagram);
     take_group(datagram, Outcome::kDiscarded, groups);
     parts_.at(datagram.part).size -= datagram.size;
     Source& source = *datagram.source;
-    const uint64_t pair_hash = datagram.pair_hash;
     source.size -= datagram.size;
-    datagrams_.erase(uint64_t{datagram.hash});
+    datagrams_.erase_node(datagram);
     if (--source.datagram_count == 0) {
-      sources_.erase(pair_hash);
-      buffer_.source_counts_[pair_hash % kSourceSlotCount].fetch_sub(1, std::memory_order_relaxed);
+      get_source_count(source.hash).fetch_sub(1, std::memory_order_relaxed);
+      sources_.erase_node(source);
     }
-    if (datagrams_.empty()) buffer_.used_shard_count_.fetch_sub(1, std::memory_order_relaxed);
+    if (datagrams_.is_empty()) buffer_.used_shard_count_.fetch_sub(1, std::memory_order_relaxed);
   }
 
   /// A source above its limit loses its own oldest datagram, and a full shard the oldest of its largest part.
   void evict_datagrams(uint64_t pair_hash, std::vector<FragmentGroup>& groups) {
-    if (const auto source = sources_.find(pair_hash); source != sources_.end()) {
-      for (size_t size = source->second->size; size > kSourceSizeMax;) {
-        size -= source->second->datagrams.front().size;
-        erase_datagram(source->second->datagrams.front(), groups);
+    if (Source* const source = sources_.find_node(pair_hash)) {
+      for (size_t size = source->size; size > kSourceSizeMax;) {
+        size -= source->datagrams.front().size;
+        erase_datagram(source->datagrams.front(), groups);
       }
     }
     const auto add_part_size = [](size_t sum, const auto& part) { return sum + part.size; };
@@ -332,10 +392,9 @@ class FragmentBuffer::Shard {
   FragmentBuffer& buffer_;
   std::mutex mutex_;
   std::array<DatagramQueue<ByPart>, kPartCount> parts_;
-  // The maps store their keys inline, so that a rehash takes no cache miss per element.
-  absl::flat_hash_map<uint64_t, std::unique_ptr<Source>> sources_;  ///< By AddressIndex::hash_pair.
-  DatagramList<ByChange> changed_datagrams_;                        ///< Since the last sweep.
-  absl::flat_hash_map<uint64_t, std::unique_ptr<Datagram>> datagrams_;
+  NodeTable<Source> sources_;
+  List<Datagram, ByChange> changed_datagrams_;  ///< Since the last sweep.
+  NodeTable<Datagram> datagrams_;
   bool had_silent_filter_ = false;
 };
 
