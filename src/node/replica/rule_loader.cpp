@@ -16,7 +16,7 @@ namespace seawall {
 namespace {
 
 std::shared_ptr<const replication::SessionLimits> make_session_limits(
-    const std::shared_ptr<const rules::RuleSet>& compiled, uint32_t format, size_t max_sessions) {
+    const std::shared_ptr<const rules::RuleSet>& compiled, size_t max_sessions) {
   const rules::Spec& spec = compiled->get_spec();
   auto limits = std::make_shared<replication::SessionLimits>();
   std::ranges::transform(spec.timeouts, limits->timeouts.begin(),
@@ -41,7 +41,6 @@ std::shared_ptr<const replication::SessionLimits> make_session_limits(
   limits->raise_timeout_class = [compiled](SessionEntry& entry) { rules::raise_timeout_class(*compiled, entry); };
   limits->has_session_quotas = std::ranges::any_of(
       spec.limits, [max_sessions](const auto& named) { return named.second.max_sessions < max_sessions; });
-  limits->wire_version_min = static_cast<uint8_t>(format);
   return limits;
 }
 
@@ -72,10 +71,9 @@ ReplicaTask RuleLoader::compile_rules(const replication::RuleSet& rule_set) {
     const rules::ChangeLog log = rules::decode_change_log(rule_set.get_change_log(), rule_set.id.version);
     const LoadedRules loaded{
         compiled, {log.policy_version, log.bulk_version}, rules::find_next_expiry_time(compiled->get_spec())};
-    const uint32_t format = rules::decode_header(*rule_set.content).format;
-    return [this, id = rule_set.id, loaded, format](replication::Replica& replica, Instant /*now*/) {
+    return [this, id = rule_set.id, loaded](replication::Replica& replica, Instant /*now*/) {
       if (const auto entry = loaded_.find(id); entry != loaded_.end()) entry->second = loaded;
-      replica.on_rules_loaded(id, make_session_limits(loaded.compiled, format, max_sessions_), "");
+      replica.on_rules_loaded(id, make_session_limits(loaded.compiled, max_sessions_), "");
     };
   } catch (const std::exception& error) {
     spdlog::error("cannot load rule set version {}: {}", rule_set.id.version, error.what());

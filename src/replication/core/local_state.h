@@ -52,8 +52,6 @@ class LocalState {
   bool is_partly_connected = false;
   /// Written by RuleRunner: an earlier process may have run this version, so a lower one does not permit readiness.
   uint64_t ready_rule_version_min = UINT64_MAX;
-  /// Written by RuleRunner: the SessionLimits::wire_version_min of the rule set that this node runs.
-  uint8_t rule_wire_version_min = 0;
   /// Written by RuleRunner: a recovery awaits the log's stored rule set, and too few nodes have stored it in time.
   bool is_recovery_stalled = false;
   /// Written by ExtraSessionExchange: the reachable nodes whose extra sessions this filter is still fetching.

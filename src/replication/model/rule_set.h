@@ -80,8 +80,6 @@ struct SessionLimits {
   std::function<void(std::span<const SessionEntry>)> prefetch_quotas;
   /// False promises that every ServiceQuota::session_count_max is kUnlimited, which saves strong inserts the look-up.
   bool has_session_quotas = true;
-  /// A node of a lower wire version cannot load the rule set.
-  uint8_t wire_version_min = 0;
   /// Gives a session the timeout class of its service, if that is longer. Without it, a submitted class stands.
   std::function<void(SessionEntry&)> raise_timeout_class;
 

@@ -173,7 +173,6 @@ bool RuleRunner::try_activate(const RuleSetId& id) {
   if (id.version <= running_.version) return false;
   const RuleLibrary::Entry& entry = library_.require(id);
   if (!entry.limits || activating_ || !version_min_ || id.version < *version_min_) return false;
-  local_.rule_wire_version_min = kWireFormatVersion;
   activating_ = id;
   local_.summary.active_rules = std::max(local_.summary.active_rules, id);
   environment_.activate_rules(entry.rule_set);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replication/core/fixed_mirrors.h"
+
 namespace seawall::replication {
 namespace {
 
@@ -95,7 +97,7 @@ bool ViewChangeInitiator::must_replace_primary() const {
   const std::optional<NodeId> primary = view_.find_primary();
   if (!primary || view_.is_leader()) return false;
   const Summary& summary = peers_.get_peer(*primary).summary;
-  return summary.wire_version.value_or(0) < local_.rule_wire_version_min && summary.can_vote() &&
+  return has_earlier_release(peers_, primary) && summary.can_vote() &&
          local_.summary.running_rule_version >= store_.get_state().active_rules.version && local_.summary.is_current &&
          !local_.summary.is_draining && local_.summarize().can_vote();
 }

@@ -53,7 +53,7 @@ class ViewChangeInitiator {
 
   void enter_phase(Phase phase);
   void abort();
-  /// Returns true if the primary's release cannot load the active rule set, and this voter could lead in its place.
+  /// Returns true if the primary is of an earlier release, and this voter could lead in its place.
   [[nodiscard]] bool must_replace_primary() const;
   void start_election();
   void run_idle();
