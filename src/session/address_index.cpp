@@ -4,42 +4,33 @@
 
 #include <algorithm>
 #include <bit>
+#include <optional>
+
+#include "base/error.h"
 
 namespace seawall {
 namespace {
 
-// From its lowest bit, a cell has a 37-bit fingerprint, the PairLevel, the timeout class and 22 bits of active_until.
-// The cell of a remote address alone has PairLevel::kNone. An empty cell is 0.
-constexpr unsigned kLevelShift = 37;
-constexpr unsigned kClassShift = 39;
-constexpr unsigned kTickShift = 42;
 constexpr int32_t kRecentTickCount = 4096;
 constexpr int32_t kTcpTickCount = 65536;
 constexpr size_t kTicksPerSweep = 4096;
 /// Makes every difference of 22-bit ticks positive.
 constexpr int32_t kTickOffset = 1 << 22;
 
-uint64_t get_fingerprint(uint64_t hash_or_cell) { return hash_or_cell & ((uint64_t{1} << kLevelShift) - 1); }
-PairLevel get_level(uint64_t cell) { return static_cast<PairLevel>(cell >> kLevelShift & 3); }
-uint8_t get_timeout_class(uint64_t cell) { return cell >> kClassShift & 7; }
-int32_t get_age_limit(uint64_t cell) {
-  return get_level(cell) == PairLevel::kStrongTcp ? kTcpTickCount : kRecentTickCount;
-}
-
-uint64_t make_cell(uint64_t hash, PairLevel level, uint8_t timeout_class, uint32_t active_until) {
-  return get_fingerprint(hash) | uint64_t{static_cast<uint8_t>(level)} << kLevelShift |
-         uint64_t{timeout_class} << kClassShift | uint64_t{active_until} << kTickShift;
-}
-
-/// Returns a bit for each of 8 cells whose low 32 bits equal those of `expected`. The vector loads race with the
-/// writer, but each aligned cell is read whole, and callers load a candidate again atomically.
-__attribute__((no_sanitize("thread"))) unsigned match_cells(const void* cells, uint64_t expected) {
+/// Returns a bit for each of 8 cells whose low 32 bits equal those of `expected`, and above them the same for
+/// `second_expected`. The vector loads race with the writer, but each aligned cell is read whole, and callers load a
+/// candidate again atomically.
+__attribute__((no_sanitize("thread"))) unsigned match_cells(const void* cells, uint64_t expected,
+                                                            std::optional<uint64_t> second_expected = {}) {
   const auto* vectors = static_cast<const __m128*>(cells);
-  const __m128i values = _mm_set1_epi32(static_cast<int>(expected));
   const __m128i low = _mm_castps_si128(_mm_shuffle_ps(vectors[0], vectors[1], _MM_SHUFFLE(2, 0, 2, 0)));
   const __m128i high = _mm_castps_si128(_mm_shuffle_ps(vectors[2], vectors[3], _MM_SHUFFLE(2, 0, 2, 0)));
-  const __m128i matches = _mm_packs_epi32(_mm_cmpeq_epi32(low, values), _mm_cmpeq_epi32(high, values));
-  return _mm_movemask_epi8(_mm_packs_epi16(matches, _mm_setzero_si128()));
+  const auto compare = [&](uint64_t value) {
+    const __m128i values = _mm_set1_epi32(static_cast<int>(value));
+    return _mm_packs_epi32(_mm_cmpeq_epi32(low, values), _mm_cmpeq_epi32(high, values));
+  };
+  return _mm_movemask_epi8(
+      _mm_packs_epi16(compare(expected), second_expected ? compare(*second_expected) : _mm_setzero_si128()));
 }
 
 }  // namespace
@@ -48,7 +39,13 @@ AddressIndex::AddressIndex(size_t max_sessions, const HashKey& hash_key, bool ha
                            const HugeAllocator& allocator)
     : hash_(hash_key),
       has_pairs_only_(has_pairs_only),
-      buckets_(max_sessions * (has_pairs_only ? 3 : 4) / 2 / kCellsPerBucket + 32, allocator) {}
+      buckets_(max_sessions * (has_pairs_only ? 3 : 4) / 2 / kCellsPerBucket + 32, allocator) {
+  SEAWALL_ASSERT(buckets_.size() <= UINT32_MAX);
+}
+
+int32_t AddressIndex::get_age_limit(uint64_t cell) {
+  return get_level(cell) == PairLevel::kStrongTcp ? kTcpTickCount : kRecentTickCount;
+}
 
 size_t AddressIndex::get_other_index(size_t bucket_index, uint64_t hash_or_cell) const {
   const size_t sum = reduce_to_range(hash_or_cell << (64 - kLevelShift), buckets_.size());
@@ -152,35 +149,43 @@ bool AddressIndex::try_update_cell(size_t bucket_index, uint64_t cell) {
 }
 
 void AddressIndex::insert(uint64_t pair_hash, PairLevel level, Tick active_until) {
-  apply_updates(std::array{Update{pair_hash, 0, active_until.value, 0, level}});
+  apply_updates(std::array{make_update(pair_hash, level, 0, active_until)});
+}
+
+[[gnu::noinline, gnu::flatten]] size_t AddressIndex::fill_empty_cells(std::span<const Update> updates,
+                                                                      Update* remaining) {
+  Bucket* const buckets = buckets_.data();  // A copy, which the stores below cannot alias.
+  // A prefetch waits for its page walk, and only those of a loop that does nothing else are close enough to overlap.
+  for (const Update& update : updates) prefetch_memory(&buckets[update.home_index]);
+  Update* remaining_end = remaining;
+  for (const Update& update : updates) {
+    const uint64_t cell = update.cell;
+    auto& cells = buckets[update.home_index].cells;
+    // The first bit is that of a similar cell, else of one that may be empty, else of no cell.
+    const unsigned bits = match_cells(cells.data(), cell, 0);
+    const size_t empty_index = std::countr_zero(bits | 1U << 2 * kCellsPerBucket) - kCellsPerBucket;
+    if (empty_index < kCellsPerBucket && cells[empty_index].load(std::memory_order_relaxed) == 0) [[likely]] {
+      cells[empty_index].store(cell, std::memory_order_release);
+    } else {
+      *remaining_end++ = update;
+    }
+  }
+  return remaining_end - remaining;
 }
 
 [[gnu::flatten]] void AddressIndex::apply_updates(std::span<const Update> updates) {
-  constexpr size_t kGroupSize = 128;
+  constexpr size_t kGroupSize = 256;
   const std::scoped_lock lock(update_mutex_);
-  const std::span buckets(buckets_.data(), buckets_.size());  // A copy, which the stores below cannot alias.
-  const auto store_cell = [&](uint64_t hash, uint64_t value) {
-    const size_t home_index = reduce_to_range(hash, buckets.size());
-    auto& cells = buckets[home_index].cells;
-    const uint64_t cell = get_fingerprint(hash) | value;
-    const unsigned empty_cells = match_cells(cells.data(), 0);
-    const unsigned matches = match_cells(cells.data(), cell);
-    auto& target = cells[std::countr_zero(empty_cells | 1U << (kCellsPerBucket - 1))];
-    if ((matches | target.load(std::memory_order_relaxed)) != 0) return insert_cell(home_index, cell);
-    target.store(cell, std::memory_order_release);
-  };
+  std::array<Update, kGroupSize> remaining;  // NOLINT(*-member-init): written before it is read
   for (size_t first = 0; first < updates.size(); first += kGroupSize) {
     const std::span group = updates.subspan(first, std::min(kGroupSize, updates.size() - first));
-    // A prefetch waits for its page walk, and only those of a loop that does nothing else are close enough to overlap.
-    for (const Update& update : group) {
-      prefetch_memory(&buckets[reduce_to_range(update.pair_hash, buckets.size())]);
-      prefetch_memory(&buckets[reduce_to_range(update.remote_hash, buckets.size())]);
+    size_t displaced_count = 0;
+    for (const Update update : std::span(remaining).first(fill_empty_cells(group, remaining.data()))) {
+      if (try_update_cell(update.home_index, update.cell) || try_store_cell(update.home_index, update.cell)) continue;
+      prefetch_memory(&buckets_[get_other_index(update.home_index, update.cell)]);
+      remaining[displaced_count++] = update;
     }
-    for (const Update& update : group) {
-      const uint64_t remote_value = make_cell(0, PairLevel::kNone, update.timeout_class, update.active_until);
-      store_cell(update.pair_hash, remote_value | make_cell(0, update.level, 0, 0));
-      if (update.remote_hash != 0) store_cell(update.remote_hash, remote_value);
-    }
+    for (const Update update : std::span(remaining).first(displaced_count)) insert_cell(update.home_index, update.cell);
   }
 }
 
@@ -205,7 +210,7 @@ void AddressIndex::end_sessions(const ExpiryClock& clock) {
       const Tick tick =
           clock.horizons[timeout_class] + std::clamp(get_ticks_to_expiry(stored), -get_age_limit(stored), 0);
       const uint64_t mask = -static_cast<uint64_t>(stored != 0);  // No branch, because occupancy is unpredictable.
-      cell.store(make_cell(stored, get_level(stored), timeout_class, tick.value) & mask, std::memory_order_relaxed);
+      cell.store(make_cell(stored, get_level(stored), timeout_class, tick) & mask, std::memory_order_relaxed);
     }
   }
   set_clock(clock);

@@ -11,7 +11,7 @@
 #include "base/huge_array.h"
 #include "base/keyed_hash.h"
 #include "base/prefetch.h"
-#include "session/entry.h"
+#include "session/slot.h"
 
 namespace seawall {
 
@@ -29,12 +29,10 @@ class AddressIndex {
   /// The cell of a remote alone is updated once in this many ticks: about 8.5 minutes.
   static constexpr uint32_t kTicksPerEpoch = 2048;
 
-  struct Update {
-    uint64_t pair_hash;
-    uint64_t remote_hash;  ///< 0 if the remote alone is not to be recorded.
-    uint32_t active_until;
-    uint8_t timeout_class;
-    PairLevel level;
+  /// A cell to store. It is packed because a snapshot passes two per session to another thread.
+  struct [[gnu::packed]] Update {
+    uint64_t cell;
+    uint32_t home_index;
   };
   /// Takes updates to apply on another thread, and returns how many, from the front.
   using Offload = std::function<size_t(std::span<const Update>)>;
@@ -53,11 +51,17 @@ class AddressIndex {
   }
   /// Returns the hash under which find tells whether `remote` has or had a strong session with any server.
   uint64_t hash_remote(const Address& remote) const { return hash_(remote.is_ipv4() ? remote.low : remote.high, 0); }
-  [[gnu::always_inline]] Update make_update(const Address& remote, const Address& server, const SessionValue& value,
-                                            PairLevel level, bool includes_remote) const {
-    const bool records_remote = includes_remote && level >= PairLevel::kStrong && !has_pairs_only_;
-    return {hash_pair(remote, server), records_remote ? hash_remote(remote) : 0, value.active_until.value,
-            value.timeout_class, level};
+  /// Writes the update of the pair of `entry` to `output`, and that of its remote alone if it is strong and
+  /// `includes_remote`. Returns their end.
+  [[gnu::always_inline]] Update* write_updates(const PackedEntry& entry, bool includes_remote, Update* output) const {
+    const PairLevel level = get_pair_level(entry.state);
+    // A cell truncates active_until as a slot does, so any reference tick gives the same bits.
+    const SessionValue value = entry.state.get_value({});
+    *output++ =
+        make_update(hash_pair(entry.get_remote(), entry.get_server()), level, value.timeout_class, value.active_until);
+    if (has_pairs_only_ || !includes_remote) return output;
+    *output = make_update(hash_remote(entry.get_remote()), PairLevel::kNone, value.timeout_class, value.active_until);
+    return output + static_cast<size_t>(level >= PairLevel::kStrong);
   }
   void prefetch(uint64_t pair_hash) const;
   PairLevel find(uint64_t pair_hash) const;
@@ -82,10 +86,41 @@ class AddressIndex {
   void prefault_memory(const HugeCommitter& commit = prefault_huge_memory) const { buckets_.prefault(commit); }
 
  private:
+  // From its lowest bit, a cell has a 37-bit fingerprint, the PairLevel, the timeout class and 22 bits of active_until.
+  // The cell of a remote address alone has PairLevel::kNone. An empty cell is 0.
+  static constexpr unsigned kLevelShift = 37;
+  static constexpr unsigned kClassShift = 39;
+  static constexpr unsigned kTickShift = 42;
   static constexpr size_t kCellsPerBucket = 8;
   struct alignas(64) Bucket {
     std::array<std::atomic<uint64_t>, kCellsPerBucket> cells;
   };
+
+  static uint64_t get_fingerprint(uint64_t hash_or_cell) { return hash_or_cell & ((uint64_t{1} << kLevelShift) - 1); }
+  static PairLevel get_level(uint64_t cell) { return static_cast<PairLevel>(cell >> kLevelShift & 3); }
+  static uint8_t get_timeout_class(uint64_t cell) { return cell >> kClassShift & 7; }
+  static int32_t get_age_limit(uint64_t cell);
+  static uint64_t make_cell(uint64_t hash, PairLevel level, uint8_t timeout_class, Tick active_until) {
+    return get_fingerprint(hash) | uint64_t{static_cast<uint8_t>(level)} << kLevelShift |
+           uint64_t{timeout_class} << kClassShift | uint64_t{active_until.value} << kTickShift;
+  }
+
+  Update make_update(uint64_t hash, PairLevel level, uint8_t timeout_class, Tick active_until) const {
+    return {make_cell(hash, level, timeout_class, active_until), static_cast<uint32_t>(get_home_index(hash))};
+  }
+  /// A table, because both the proof and the transport are unpredictable.
+  static PairLevel get_pair_level(SlotState state) {
+    static constexpr auto kLevels = [] {
+      std::array<PairLevel, 16> levels{};
+      for (uint64_t index = 0; index < levels.size(); ++index) {
+        const SlotState indexed{index * SlotState::kTcp};
+        const PairLevel strong_level = indexed.has(SlotState::kTcp) ? PairLevel::kStrongTcp : PairLevel::kStrong;
+        levels[index] = indexed.get_proof() == ProofLevel::kStrong ? strong_level : PairLevel::kWeak;
+      }
+      return levels;
+    }();
+    return kLevels[state.bits / SlotState::kTcp % kLevels.size()];
+  }
 
   size_t get_home_index(uint64_t hash) const { return reduce_to_range(hash, buckets_.size()); }
   /// Returns one of a cell's two buckets from the other.
@@ -99,6 +134,9 @@ class AddressIndex {
   /// Replaces the bucket's oldest cell but no pair with `kept_ticks_min` or more to its expiry. Returns false if there
   /// is none.
   bool try_store_cell(size_t bucket_index, uint64_t cell, int32_t kept_ticks_min = 0);
+  /// Stores each cell whose home bucket has an empty one and no similar fingerprint. Copies the other updates to
+  /// `remaining`, and returns their count.
+  size_t fill_empty_cells(std::span<const Update> updates, Update* remaining);
   void insert_cell(size_t home_index, uint64_t cell);
 
   KeyedHash hash_;

@@ -27,8 +27,12 @@ inline size_t get_encoded_size(SlotState state) {
 [[gnu::always_inline]] inline PackedEntry read_packed_entry(const uint8_t*& input) {
   PackedEntry entry;
   std::memcpy(&entry.state.bits, input, 8);
-  std::memcpy(entry.addresses.data(), input + 8, 8);
-  if (entry.is_ipv6()) std::memcpy(&entry.addresses[1], input + 16, 24);
+  // One copy per family: a later vector load that spans two stores would have to wait for both.
+  if (entry.is_ipv6()) {
+    std::memcpy(entry.addresses.data(), input + 8, 32);
+  } else {
+    std::memcpy(entry.addresses.data(), input + 8, 8);
+  }
   input += get_encoded_size(entry.state);
   return entry;
 }

@@ -39,9 +39,9 @@ struct SlotState {
             pack_tick(entry.value.active_until)};
   }
 
-  bool has(uint64_t flag) const { return (bits & flag) != 0; }
+  constexpr bool has(uint64_t flag) const { return (bits & flag) != 0; }
   bool is_empty() const { return get_proof() == ProofLevel::kNone; }
-  ProofLevel get_proof() const { return static_cast<ProofLevel>(bits >> 34 & 3); }
+  constexpr ProofLevel get_proof() const { return static_cast<ProofLevel>(bits >> 34 & 3); }
   uint8_t get_timeout_class() const { return bits >> 36 & 7; }
   uint64_t get_replicated_bits() const { return bits & ~kLocalMask; }
   SlotState replace_tick(Tick tick) const { return {(bits & ((uint64_t{1} << kTickShift) - 1)) | pack_tick(tick)}; }

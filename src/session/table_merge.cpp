@@ -12,11 +12,6 @@ using Implementation = SessionTable::Implementation;
 /// What the address index must record after a merge.
 enum class IndexChange : uint8_t { kNone, kPair, kPairAndRemote };
 
-PairLevel get_pair_level(SlotState state) {
-  if (state.get_proof() != ProofLevel::kStrong) return PairLevel::kWeak;
-  return state.has(SlotState::kTcp) ? PairLevel::kStrongTcp : PairLevel::kStrong;
-}
-
 /// Most refreshes stay within what the address index already holds for the remote address alone.
 [[gnu::always_inline]] inline bool changes_remote_cell(SlotState stored, SlotState merged, const ExpiryClock& clock) {
   const auto get_epoch = [&](SlotState state) {
@@ -125,9 +120,7 @@ class MergeBatch {
   [[gnu::always_inline]] void append_update(const PackedEntry& entry, IndexChange change) {
     const AddressIndex* const address_index = table_.options.address_index;
     if (address_index == nullptr) return;
-    *update_end_++ =
-        address_index->make_update(entry.get_remote(), entry.get_server(), entry.state.get_value(table_.clock.tick),
-                                   get_pair_level(entry.state), change == IndexChange::kPairAndRemote);
+    update_end_ = address_index->write_updates(entry, change == IndexChange::kPairAndRemote, update_end_);
   }
 
   /// Inserts the entries that are absent and fit into their home bucket, as nine tenths of a snapshot do. Moves the
@@ -227,7 +220,7 @@ class MergeBatch {
   std::array<std::array<uint64_t, kAddressWordCount>, kCapacity> addresses_;
   std::array<uint64_t, kCapacity> hashes_;
   std::array<const void*, 3 * kCapacity> prefetched_;
-  std::array<AddressIndex::Update, kCapacity> updates_;
+  std::array<AddressIndex::Update, 2 * kCapacity> updates_;
   AddressIndex::Update* update_end_ = nullptr;
 };
 
