@@ -57,11 +57,22 @@ uint64_t compute_format_id(const Implementation& table, const ExpiryClock& clock
                                             table.key_filter.get_bytes().size()});
 }
 
-std::vector<SlotIndex> list_special_slots(const SlotArray& slots) {
+std::vector<SlotIndex> list_special_slots(const SlotArray& slots, const ParallelRunner& run_parallel) {
+  constexpr size_t kReadAheadBucketCount = 64;
+  std::array<std::vector<SlotIndex>, kTaskCount> lists;
+  run_parallel(kTaskCount, [&](size_t task_index) {
+    const size_t end = (task_index + 1) * slots.get_bucket_count() / kTaskCount;
+    for (size_t index = task_index * slots.get_bucket_count() / kTaskCount; index < end; ++index) {
+      slots.prefetch_bucket(std::min(index + kReadAheadBucketCount, end - 1));
+#pragma GCC unroll 4
+      for (const Slot& slot : slots.get_slots(index)) {
+        if (DerivedState::is_special(slot.load_state())) [[unlikely]]
+          lists[task_index].push_back(slots.get_slot_index(slot));
+      }
+    }
+  });
   std::vector<SlotIndex> slot_indexes;
-  for (const Slot& slot : std::span(slots.get_slots(0).data(), slots.get_bucket_count() * SlotArray::kSlotsPerBucket)) {
-    if (DerivedState::is_special(slot.load_state())) slot_indexes.push_back(slots.get_slot_index(slot));
-  }
+  for (const auto& list : lists) slot_indexes.insert(slot_indexes.end(), list.begin(), list.end());
   return slot_indexes;
 }
 
@@ -79,7 +90,7 @@ Bytes SessionTable::encode_derived_state(const ParallelRunner& run_parallel) {
   table.digest.encode(writer);
   table.server_counter.encode(writer);
   write_values(writer, allocation.free_indexes);
-  write_values(writer, list_special_slots(table.slots));
+  write_values(writer, list_special_slots(table.slots, run_parallel));
   writer.write(uint64_t{table.scan_partition_index});
   encoded.reserve(encoded.size() + table.key_filter.get_bytes().size() + sizeof(uint64_t));
   writer.write_raw(table.key_filter.get_bytes());

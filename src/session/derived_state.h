@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/branchless.h"
 #include "session/table_implementation.h"
 
 namespace seawall {
@@ -20,8 +21,9 @@ struct DerivedState {
   /// Returns true for an entry that has a local flag, or that LowPortIndex counts.
   static bool is_special(SlotState state) {
     const bool has_low_port = LowPortIndex::get_cell({{state.bits & ~SlotState::kIpv6}}) != LowPortIndex::kHighPortCell;
-    return (int{!state.is_empty()} & (int{state.has(SlotState::kDirty | SlotState::kLocalOnly)} | int{has_low_port})) !=
-           0;
+    // One branch, because occupancy is unpredictable and such entries are rare.
+    const bool has_flag = state.has(SlotState::kDirty | SlotState::kLocalOnly);
+    return to_opaque_count((int{!state.is_empty()} & (int{has_flag} | int{has_low_port})) != 0) != 0;
   }
 };
 
