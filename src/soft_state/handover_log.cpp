@@ -59,7 +59,7 @@ void HandoverLog::send_flows(const Context& context) {
     unstreamed_chunk_count_ -= chunks_.front().is_streamed ? 0 : 1;
     chunks_.pop_front();
   }
-  if (!is_send_due(context)) return;
+  if (!is_streaming(context.now) || context.now < get_send_time(context)) return;
   const Instant previous_send_time = std::exchange(send_time_, context.now);
   const size_t burst_size = (context.has_busy_worker ? kBusySiteBurstSize : kSiteBurstSize) / context.filters_in_use;
   auto chunk = chunks_.end();
@@ -76,13 +76,12 @@ void HandoverLog::send_flows(const Context& context) {
 }
 
 /// A send costs both sides about 35 us per target, however few flows it has.
-bool HandoverLog::is_send_due(const Context& context) const {
+Duration HandoverLog::get_send_interval(const Context& context) const {
   constexpr int kAgeDivisor = 16;
   constexpr Duration kIntervalPerFilterMax = std::chrono::milliseconds(4);
-  if (!is_streaming(context.now)) return false;
-  const Duration interval = std::min((send_time_ - streaming_start_) / kAgeDivisor,
-                                     kIntervalPerFilterMax * static_cast<int>(context.other_filters.count()));
-  return !context.has_busy_worker || context.now >= send_time_ + interval;
+  if (!context.has_busy_worker) return {};
+  return std::min((send_time_ - streaming_start_) / kAgeDivisor,
+                  kIntervalPerFilterMax * static_cast<int>(context.other_filters.count()));
 }
 
 std::vector<Hint> HandoverLog::list_flows() const {

@@ -34,6 +34,9 @@ class HandoverLog {
   /// backlog takes several calls, and its newest flows go first. Beside busy workers, the sends grow less frequent
   /// with the time since start_streaming, because routers usually change their routes within milliseconds.
   void send_flows(const Context& context);
+  /// While streaming, these return the least time between the last send and the next, and when that time ends.
+  Duration get_send_interval(const Context& context) const;
+  Instant get_send_time(const Context& context) const { return send_time_ + get_send_interval(context); }
   std::vector<Hint> list_flows() const;
 
  private:
@@ -44,8 +47,6 @@ class HandoverLog {
     NodeSet recipients;
     bool is_streamed = false;
   };
-
-  bool is_send_due(const Context& context) const;
 
   std::deque<Chunk> chunks_;
   size_t unstreamed_chunk_count_ = 0;

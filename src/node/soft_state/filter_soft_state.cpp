@@ -16,6 +16,13 @@ constexpr std::array kHintKindNames{"expected_reply", "active_flow", "provisiona
 
 bool is_challenge_answer(const Hint& hint) { return hint.kind == HintKind::kChallengeAnswer; }
 
+/// Returns true if a wake-up for each filter's send, once per `send_interval`, is rarer than the channel's polls of a
+/// stream. Those are half a kStreamingInterval per other filter apart, and at least a whole one.
+bool has_fewer_wakeups_than_polling(Duration send_interval, const Context& context) {
+  const auto other_count = static_cast<int>(context.other_filters.count());
+  return send_interval / (other_count + 1) > Duration(kStreamingInterval) * std::max(other_count, 2) / 2;
+}
+
 }  // namespace
 
 void FilterSoftStateQueues::push_flows(std::span<const Hint> flows) {
@@ -69,7 +76,10 @@ Duration FilterSoftState::send_pending(const Context& context) {
     context.send_message(context.other_trackers, soft_state::SourceReportTime{context.now});
     context.send_message(context.other_trackers, soft_state::SourceReport{std::move(refused_flows)});
   }
-  return handover_log_.is_streaming(context.now) ? kStreamingInterval : kPollInterval;
+  is_handover_sparse_ = has_fewer_wakeups_than_polling(handover_log_.get_send_interval(context), context);
+  if (!handover_log_.is_streaming(context.now)) return kPollInterval;
+  if (is_streaming(context.now)) return kStreamingInterval;
+  return std::min<Duration>(handover_log_.get_send_time(context) - context.now, kPollInterval);
 }
 
 void FilterSoftState::send_new_flows(const Context& context) {

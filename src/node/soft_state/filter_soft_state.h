@@ -41,7 +41,8 @@ class FilterSoftState final : public SoftStateHandler {
   void handle_disconnection(NodeId node) override { announcer_.handle_disconnection(node); }
   Duration send_pending(const soft_state::Context& context) override;
   bool is_streaming(Instant now) const override {
-    return handover_log_.is_streaming(now) || now < answer_time_ + kPollInterval || fragment_exchange_.is_streaming();
+    return (handover_log_.is_streaming(now) && !is_handover_sparse_) || now < answer_time_ + kPollInterval ||
+           fragment_exchange_.is_streaming();
   }
   bool is_loading() const override { return is_loading_; }
 
@@ -63,6 +64,8 @@ class FilterSoftState final : public SoftStateHandler {
   filter::SharedState& state_;
   std::deque<FilterSoftStateQueues> queues_;
   soft_state::HandoverLog handover_log_;
+  /// Whether its sends have become so rare that the channel should wait for each message instead of polling.
+  bool is_handover_sparse_ = false;
   /// It always streams: Linux gives each IPv6 SYN a new flow label, so the next one may reach any filter.
   soft_state::HandoverLog answer_log_;
   Instant answer_time_ = Instant::min();

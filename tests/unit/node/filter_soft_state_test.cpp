@@ -24,6 +24,47 @@ TEST(FilterSoftState, SendsChallengeAnswersButNoProvisionalFlowsWithoutARouteCha
   for (const NodeId target : {1, 2}) EXPECT_EQ(context.sent_messages[target], std::vector<Message>{HintList{{answer}}});
 }
 
+/// Returns the soft state's timeout 2 s after a route change, beside a busy worker and `other_count` other filters.
+Duration stream_for_two_seconds(FilterSoftState& soft_state, TestContext& context, size_t other_count) {
+  context.other_filters = ((uint64_t{1} << other_count) - 1) << 1;
+  context.has_busy_worker = true;
+  soft_state.handle_message(1, RouteChange{.is_drain = true}, context);
+  EXPECT_EQ(soft_state.send_pending(context), 1ms);
+  EXPECT_TRUE(soft_state.is_streaming(context.now));
+  context.now += 2s;
+  return soft_state.send_pending(context);
+}
+
+TEST(FilterSoftState, SleepsUntilTheNextSendOfASparseHandover) {
+  filter::TestFilter test;
+  TestContext context;
+  FilterSoftState soft_state(test.state);
+  FilterSoftStateQueues& queues = soft_state.add_worker();
+  EXPECT_EQ(stream_for_two_seconds(soft_state, context, 2), 8ms);
+  EXPECT_FALSE(soft_state.is_streaming(context.now));  // So the channel wakes for each message.
+  context.sent_messages.clear();
+  const Hint flow{make_key(2), HintKind::kProvisionalFlow};
+  queues.new_flows.push(flow);
+  context.now += 3ms;
+  EXPECT_EQ(soft_state.send_pending(context), 5ms);
+  context.now += 5ms;
+  EXPECT_EQ(soft_state.send_pending(context), 8ms);
+  EXPECT_EQ(context.sent_messages[2], std::vector<Message>{HintList{{flow}}});
+
+  // The channel then ignores arriving messages, so the handover's must be polled for.
+  queues.new_flows.push({make_key(1), HintKind::kChallengeAnswer});
+  EXPECT_EQ(soft_state.send_pending(context), 1ms);
+  EXPECT_TRUE(soft_state.is_streaming(context.now));
+}
+
+TEST(FilterSoftState, KeepsPollingDuringAHandoverAmongManyFilters) {
+  filter::TestFilter test;
+  TestContext context;
+  FilterSoftState soft_state(test.state);
+  EXPECT_EQ(stream_for_two_seconds(soft_state, context, 15), 1ms);
+  EXPECT_TRUE(soft_state.is_streaming(context.now));
+}
+
 TEST(FilterSoftState, AcceptsTheFirstFragmentHintsOfTheEarlierRelease) {
   filter::TestFilter test;
   FilterSoftState soft_state(test.state);
