@@ -42,6 +42,12 @@ struct ServerTotals {
   /// For the raised budget of provisional flows, which must not start with the debt of the lower rate.
   static constexpr uint8_t kRaisedIndex = 4;
 
+  /// The buckets may span two cache lines.
+  void prefetch_buckets() const {
+    prefetch_memory(&buckets.front());
+    prefetch_memory(&buckets.back());
+  }
+
   std::array<TokenBucket, kRaisedIndex + 1> buckets;
 };
 
@@ -82,6 +88,14 @@ class BudgetTable {
     prefetch_memory(first_slot + 2);
   }
 
+  /// Call it a cache miss after prefetch. It loads the next slots if a budget has been displaced from those three.
+  static void prefetch_displaced(const Budget* first_slot, uint64_t key) {
+    const uint64_t last_key = first_slot[2].key.load(std::memory_order_relaxed);
+    const bool is_last_of_server = (last_key - key) % rules::kServerIndexLimit == 0;
+    if (first_slot->key.load(std::memory_order_relaxed) == key && (last_key == 0 || is_last_of_server)) return;
+    for (size_t offset = 3; offset < kPrefetchedSlotCountMax; ++offset) prefetch_memory(first_slot + offset);
+  }
+
   /// `key` is not 0, and `first_slot` is always the same for it: a result of locate_budget, or up to 8 slots later.
   static Budget& find_or_insert(Budget* first_slot, uint64_t key, BucketTime now, uint32_t load_epoch) {
     if (first_slot->key.load(std::memory_order_relaxed) == key) [[likely]] {
@@ -113,6 +127,7 @@ class BudgetTable {
 
  private:
   static constexpr size_t kProbeCount = 8;
+  static constexpr size_t kPrefetchedSlotCountMax = 6;
   static constexpr size_t kServerTotalCount = size_t{1} << 18;
 
   size_t compute_index(uint64_t key) const {

@@ -111,7 +111,7 @@ Tick FlowAdmission::get_tick() {
     BudgetTable::prefetch(candidate->budget);
     state_.join_credits.prefetch(candidate->port_hash);
     if (candidate->traffic_class == TrafficClass::kQuery) state_.admitted_queries.prefetch(candidate->flow_hash);
-    prefetch_memory(&state_.budgets.find_server_totals(candidate->server.index, candidate->service->entry_index));
+    state_.budgets.find_server_totals(candidate->server.index, candidate->service->entry_index).prefetch_buckets();
   }
   const auto hinted_end = std::remove_if(closed.begin(), closed.end(), [this](const Candidate* candidate) {
     return !state_.hint_prefilter.may_contain(candidate->flow_hash, cache_time_);
@@ -121,6 +121,8 @@ Tick FlowAdmission::get_tick() {
     candidate->flow = state_.flow_cache.locate_flow(candidate->flow_hash);
     candidate->flow.prefetch();
   }
+  for (const Candidate* candidate : undecided)
+    BudgetTable::prefetch_displaced(candidate->budget, candidate->budget_key);
   for (Candidate* candidate : undecided) admit_packet(*candidate);
   for (Candidate* candidate : possibly_hinted) try_admit_by_entry(*candidate);
   if (look_up_count_ != 0) look_up_sources();
