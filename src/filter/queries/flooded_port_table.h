@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <vector>
 
 #include "base/address.h"
 #include "base/huge_array.h"
@@ -25,7 +26,6 @@ struct FloodedPort {
            (has_own_flood_rate || pauses_all_queries.load(std::memory_order_relaxed));
   }
 
-  std::atomic<uint64_t> key_hash;
   TokenBucket offered_queries;  ///< Charged with every query, at the rate above which they are a flood.
   TokenBucket reply_bytes;      ///< The port's share of the site's limit.
   std::atomic<Instant> next_scan_time;
@@ -46,28 +46,30 @@ class FloodedPortTable {
   /// Returns null if the port is absent, and either `may_insert` is false or every port of its set has a load.
   FloodedPort* find_port(const Endpoint& server, bool may_insert, BucketTime now) const {
     const uint64_t key_hash = hash_(std::array{server.address.high, server.address.low, uint64_t{server.port}}) | 1;
-    Set& set = sets_[reduce_to_range(key_hash, sets_.size())];
-    for (FloodedPort& port : set) {
-      if (port.key_hash.load(std::memory_order_relaxed) == key_hash) return &port;
+    const size_t first_index = reduce_to_range(key_hash, kPortCount / kWayCount) * kWayCount;
+    for (size_t index = first_index; index < first_index + kWayCount; ++index) {
+      if (key_hashes_[index].load(std::memory_order_relaxed) == key_hash) return &ports_[index];
     }
     if (!may_insert) return nullptr;
-    for (FloodedPort& port : set) {
+    for (size_t index = first_index; index < first_index + kWayCount; ++index) {
+      FloodedPort& port = ports_[index];
       if (port.offered_queries.get_debt(now) != 0) continue;
-      port.key_hash.store(key_hash, std::memory_order_relaxed);
+      key_hashes_[index].store(key_hash, std::memory_order_relaxed);
       port.pause_epoch.store(UINT32_MAX, std::memory_order_relaxed);
       return &port;
     }
     return nullptr;
   }
 
-  void prefault_memory() const { sets_.prefault(); }
+  void prefault_memory() const { ports_.prefault(); }
 
  private:
   static constexpr size_t kWayCount = 4;
-  using Set = std::array<FloodedPort, kWayCount>;
 
   const KeyedHash& hash_;
-  HugeArray<Set> sets_{kPortCount / kWayCount};
+  HugeArray<FloodedPort> ports_{kPortCount};
+  /// Parallel to ports_, so that the look-up of an absent port reads 32 bytes and not a cache line per way.
+  mutable std::vector<std::atomic<uint64_t>> key_hashes_ = std::vector<std::atomic<uint64_t>>(kPortCount);
 };
 
 }  // namespace seawall::filter
