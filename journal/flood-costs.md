@@ -55,3 +55,46 @@ The shedder took about a tenth of the time. The kernel's copy, parsing and the s
 
 So the loss was not reproduced. At full size the twelve remaining filters get 6.9 Mpps each, and a worker already uses 0.77 of its core at 5.2 Mpps, beside 0.11 for
 replication. By that arithmetic the cause is the cost per packet with 25 million sessions, not the choice of level. That is unconfirmed.
+
+## Fragments at a UDP flood's cost
+
+`build/flood_benchmark` times the filter alone. In it, a fragment took 244 ns against a UDP flood's 95 while classifying, and 104 against 45 while shedding.
+Other load moved one binary's figures by 25%, so each change's gain is from the samples of its functions, in ns per packet of the flood:
+
+| Change | Mode | Before | After |
+|---|---|---|---|
+| A count of sources by hash lets a new datagram be charged without the shard's lock and without a second parse | Classifying | 110 | 39 |
+| The budgets' two lines are prefetched; hashing the target ahead costs 6 ns, which is included | Classifying | 28 | 18 |
+| The shedder's `FloodedTargetCache` also holds packets without ports | Shedding | 19 | 6 |
+| Later fragments are parsed after the others, so that the parser's branches are predictable | Both | 22 | 15 |
+| A fast parser for IPv4 fragments of UDP | Both | 15 | 7 |
+| Invalid datagrams are parsed once, and skip the screen (`malformed`) | Shedding | 46 | 18 |
+| Fixed intrusive buckets replace the buffer's two hash maps | Mean of both | 22 | 17 |
+
+Two ideas failed. Keeping the general parser's `Packet` in registers gained nothing by itself: it runs too many instructions. With `push_front`, the buckets were
+slower than the maps, because it reads the bucket's first node.
+
+The worker's ns per packet in the lab, with the kernel, as in the first table. The host had a load average of 80 to 230, the filter a core of its own, and the steal time was
+0.4 to 0.7%. At 5 Mpps a worker starts and stops shedding by its utilization, which narrows the differences. Runs without a mark took turns:
+
+| Kind | 5 Mpps, before | 5 Mpps, after | 1.5 Mpps, after |
+|---|---|---|---|
+| `udp_data` | 107, 109, 133 | 111, 126, 106 | 291, 237, 234 |
+| `fragment` | 172, 146, 142 | 122, 130, 114 | 354, 324, 316 |
+| `complete_handshake` | 137† | 107, 108, 119; 155‡ | 314, 304, 282; 368‡ |
+| `blind_handshake` | 127† | 149‡ | 366‡ |
+| `query` | 118† | 119‡ | 360, 410, 351 |
+| `syn` | 104† | 108‡ | 358, 346, 324 |
+| `udp_connect`, `ack`, `syn_ack`, `reset` | 107 to 111† | 105 to 117‡ | 213 to 244‡ |
+| `malformed` | 113†, 100 | 83, 93‡ | 126‡ |
+| `reflection` | 62† | 50‡ | 117‡ |
+
+† One run, in which `udp_data` took 109. ‡ One run before the fixed buckets and the prefetch for queries, in which `udp_data` took 112 and 225.
+
+- Fragments cost 1.03 to 1.10 times a UDP flood at 5 Mpps, and 1.22 to 1.37 times at 1.5 Mpps. The rest is the datagrams that the buffer accepts, at three allocations each.
+- Below the rate of shedding, SYNs and queries cost the most, because each gets a challenge or a look-up of its port. A prefetch cut the recording of admitted queries from 16.5% of the
+  worker to 2.5%, and a separate array of the flooded ports' keys that look-up from 33 to 25 ns. Queries then took 379, 354 and 369 ns, against 300, 284 and 285 for `udp_data`.
+- At 1.5 Mpps, four of six runs of the two handshake floods failed, with both trackers on one core. The one report that was read had late sessions. The build before these changes failed its one run too.
+- Fragments of TCP or in IPv6 take the general parser. The lab sends neither.
+- 0.4 Mpps of fragments per filter delayed players by 6.3, 9.5 and 11.8 ms at the 99th percentile with the hash maps and 1.9% steal time, and by 2.4, 3.3 and 3.8 ms with the buckets
+  and 0.5%. In a profile, the maps' cache misses were two thirds of the buffer's time.

@@ -66,3 +66,29 @@ The last row cannot affect dropping, so its 0.40 shows the noise.
 
 A filter that cost nothing would gain 1.23 and 1.10 times. The rest is the copy mode on veth, which a zero-copy driver does not
 have. Zero-copy mode and live XDP frames are refused on these machines, so that could not be measured.
+
+## The frames' cache footprint
+
+While dropping, `page_frag_free` took a sixth of the core. Its atomic instruction is the first after the copy into the AF_XDP frame, so it waits for that frame's cache misses. The fill
+ring is first in, first out, so all 37,000 frames take turns. A core's speed varied by 1.5 times between runs, so the last two rows switched variants every 30 ms within one run.
+
+| Variant | Result | Decision |
+|---|---|---|
+| Only 1,600 frames | `page_frag_free` falls from 650 to 770 samples to 130 to 390, about a tenth of the core | No: it covers a stall of 1.6 ms instead of 32 |
+| Unaligned frames at a stride of 2,240 bytes, to use all cache sets | The same samples | No |
+| `XDP_MAX_TX_SKB_BUDGET` of 2,048 and a large send buffer | Forwarding takes 2,178, 2,008 and 1,372 ns, against 2,082, 2,182 and 1,955 | No: within the noise |
+| The worker prefetches the next 512 frames of the fill ring | Dropping: 1,193 to 1,095, 1,045 to 987, 826 to 825 ns. Forwarding: no change. | No: it can help only if the worker shares its core with the driver |
+| It reads them instead | Dropping: 1,107, 1,045 and 806 ns | No |
+
+No headroom of the receiver avoids veth's first copy: that depends on the sender's socket buffer.
+
+So the AF_XDP code is unchanged. `bench/run --only per-packet`, with cases of 0.8 s, on six cores of a busy EPYC of family 26 with 0.2 to 0.4% steal time. Median (worst) of three alternating rounds:
+
+| Build | The peer, Mpps: drop; forward | AF_XDP, Mpps | Over the peer: drop | Forward | The bare loop over the peer |
+|---|---|---|---|---|---|
+| 767ebc28 | 0.54; 0.36 | 0.96; 0.48 | 1.89 (1.61) | 1.37 (1.34) | 2.05; 1.41 |
+| b0215d32 | 0.50; 0.32 | 0.87; 0.48 | 1.74 (1.56) | 1.50 (1.38) | 2.07; 1.39 |
+| The same again | 0.51; 0.33 | 0.98; 0.51 | 2.18 (1.62) | 1.55 (1.47) | 1.97; 1.87 |
+
+The rise from 1.2 is the machine's and not the code's: the earlier build has it too, and the peer is a quarter slower here than on the idle machine, probably because its table misses the
+shared cache. The filter is within the noise of the bare loop. With 5 million sessions, the kernel takes 92% of the core, both dropping and forwarding.
