@@ -22,6 +22,8 @@ class RouteAnnouncer {
     if (reply.request_id == request_id_) awaited_nodes_.reset(source);
   }
   void handle_disconnection(NodeId node) { awaited_nodes_.reset(node); }
+  /// Ends the wait for the replies of all other nodes than `nodes`.
+  void restrict_awaited_nodes(const NodeSet& nodes) { awaited_nodes_ &= nodes; }
 
   bool is_waiting(Instant now) const { return awaited_nodes_.any() && now < deadline_; }
 

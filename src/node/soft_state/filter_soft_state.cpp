@@ -122,6 +122,11 @@ void FilterSoftState::advance_route_changes(const Context& context) {
     is_loading_ = true;
     if (context.is_serving) announce_route_change(/*is_drain=*/false, context);
   }
+  // The connection to a cut-off node stays open, but no voter names that node. While no filter is `ready`, routers use
+  // the cut-off ones too, which lack the newest sessions.
+  if (is_loading_ && context.is_ready_and_used) {
+    announcer_.restrict_awaited_nodes(context.used_filters | context.usable_trackers);
+  }
   if (announcer_.is_waiting(context.now)) return;
   is_loading_ = !context.is_serving;
   if (Handover expected = Handover::kRequested; handover_.compare_exchange_strong(expected, Handover::kAnnounced)) {

@@ -65,6 +65,29 @@ TEST(FilterSoftState, KeepsPollingDuringAHandoverAmongManyFilters) {
   EXPECT_TRUE(soft_state.is_streaming(context.now));
 }
 
+TEST(FilterSoftState, ReturningFilterAwaitsOnlyTheNodesThatAVoterNames) {
+  for (const bool is_ready : {true, false}) {
+    SCOPED_TRACE(is_ready);
+    filter::TestFilter test;
+    TestContext context;
+    context.other_filters = 0b00110;
+    context.other_trackers = 0b11000;
+    context.used_filters = 0b00011;
+    context.usable_trackers = 0b01000;
+    context.is_serving = true;
+    context.is_ready_and_used = is_ready;
+    FilterSoftState soft_state(test.state);
+    soft_state.send_pending(context);
+    for (const NodeId source : {1, 3}) {
+      EXPECT_TRUE(soft_state.is_loading());
+      const uint64_t request_id = std::get<RouteChange>(context.sent_messages[source].at(0)).request_id;
+      soft_state.handle_message(source, RouteChangeReply{request_id}, context);
+      soft_state.send_pending(context);
+    }
+    EXPECT_EQ(soft_state.is_loading(), !is_ready);
+  }
+}
+
 TEST(FilterSoftState, AcceptsTheFirstFragmentHintsOfTheEarlierRelease) {
   filter::TestFilter test;
   FilterSoftState soft_state(test.state);
