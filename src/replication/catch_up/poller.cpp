@@ -103,6 +103,7 @@ void Poller::send_polls() {
   for (const RosterEntry& node : peers_.get_roster().nodes) {
     if (skips_late_peers && peers_.get_peer(node.id).round_trip >= kDiscoveryTime) continue;
     poll.subscription = subscriber_.get_subscription(node.id);
+    if (poll.subscription) peers_.record_subscription(node.id);
     const bool is_upstream = poll.subscription || subscriber_.get_upstream() == node.id;
     const bool is_tested = is_link_test_due && node.kind == NodeKind::kNonVotingTracker &&
                            node.id != peers_.get_local_id() && sites.is_local(node.id);

@@ -23,6 +23,7 @@ struct Peer {
   /// When this node sent the last poll that the peer answered, and how long the answer took.
   Instant answered_poll_time = kNever;
   Duration round_trip{};
+  Instant subscription_time = kNever;  ///< When this node last asked the peer for its log.
   SiteHealth site;
   std::vector<uint64_t> extra_set_ids;
   std::vector<uint64_t> copied_set_ids;
@@ -103,6 +104,7 @@ class PeerTable {
   /// These two follow record_summary() for the same message.
   void record_poll(NodeId source, const Poll& poll);
   void record_reply(NodeId source, const Reply& reply);
+  void record_subscription(NodeId node) { peers_.at(node).subscription_time = clock_.get_now(); }
   void mark_unreachable(NodeId node) { peers_.at(node).summary_time = kNever; }
 
  private:

@@ -53,9 +53,21 @@ void LateReplies::update_evidence(bool is_behind) {
   is_confirmed_ = false;
 }
 
-/// Replies that wait behind batches arrive with gaps of up to their own delay.
+bool LateReplies::may_stream(NodeId node) const {
+  const Peer& peer = peers_.get_peer(node);
+  return peer.subscription_time != kNever && peer.subscription_time >= peer.answered_poll_time;
+}
+
+/// Replies that wait behind batches arrive with gaps of up to their own delay. That of a new stream is not yet known,
+/// so the slowest connection stands for it.
 Duration LateReplies::compute_timeout(NodeId node) const {
-  return kPeerTimeout + std::min(peers_.get_peer(node).round_trip, kProgressTimeout);
+  Duration delay = peers_.get_peer(node).round_trip;
+  if (may_stream(node)) {
+    for (const RosterEntry& other : peers_.get_roster().nodes) {
+      delay = std::max(delay, peers_.get_peer(other.id).round_trip);
+    }
+  }
+  return kPeerTimeout + std::min(delay, kProgressTimeout);
 }
 
 bool LateReplies::is_heard(NodeId node) const {
@@ -69,15 +81,16 @@ NodeSet LateReplies::find_named_filters(NodeId source) const {
   return filters.reset(peers_.get_local_id());
 }
 
-/// The newest evidence decides. So a filter does not count if it has answered after a voter and then fallen silent, or
-/// if a voter has removed it after the replies that are still queued on slower connections.
+/// The newest evidence decides. So a filter does not count if it has answered after a voter and then fallen silent on a
+/// connection without a stream, or if a voter has removed it after the replies that are queued on slower connections.
 NodeSet LateReplies::find_named_filters() const {
   NodeSet filters;
   for (const NodeId filter : peers_.get_filters()) {
     const Instant removal_time = find_removal_time(filter);
+    const Instant poll_time_min = may_stream(filter) ? kNever : peers_.get_peer(filter).answered_poll_time;
     const auto is_witness = [&](NodeId node) {
       const Instant poll_time = peers_.get_peer(node).answered_poll_time;
-      return is_heard(node) && poll_time >= peers_.get_peer(filter).answered_poll_time && poll_time > removal_time &&
+      return is_heard(node) && poll_time >= poll_time_min && poll_time > removal_time &&
              find_named_filters(node).test(filter);
     };
     filters.set(filter, is_witness(filter) || std::ranges::any_of(peers_.get_voters(), is_witness));

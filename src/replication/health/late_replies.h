@@ -47,6 +47,8 @@ class LateReplies {
 
   /// Returns the send time of the poll up to which replies that name `filter` are outdated, or kNever.
   [[nodiscard]] Instant find_removal_time(NodeId filter) const;
+  /// Returns true if the next reply of `node` may wait behind batches that this node has asked for.
+  [[nodiscard]] bool may_stream(NodeId node) const;
   [[nodiscard]] Duration compute_timeout(NodeId node) const;
   [[nodiscard]] bool is_heard(NodeId node) const;
   [[nodiscard]] NodeSet find_named_filters(NodeId source) const;

@@ -177,6 +177,22 @@ TEST_F(OverloadedFilterTest, StaysOutWithoutQueriesIfItsFastestVoterIsCutOffFrom
   EXPECT_FALSE(wait_for_serving(true, 3s));
 }
 
+TEST_F(OverloadedFilterTest, StaysOutWithoutQueriesIfANewStreamDelaysTheRepliesOfTheOnlyOtherFilter) {
+  forwards_queries = false;
+  for (const NodeId id : {5, 6}) cluster.kill_node(id);
+  Duration filter_delay{};
+  cluster.get_extra_delay = [&](NodeId source, NodeId target) -> Duration {
+    if (target != kFilter) return 0ms;
+    return source < kFilter ? 500ms : filter_delay;
+  };
+  filter.drops_batches = true;
+  ASSERT_TRUE(wait_for_serving(false, 2s));
+  ASSERT_FALSE(wait_for_serving(true, 1s));
+  ASSERT_TRUE(cluster.run_until([this] { return filter.get_status().upstream == kOtherFilters[0]; }));
+  filter_delay = 1s;
+  EXPECT_FALSE(wait_for_serving(true, 3s));
+}
+
 TEST_F(OverloadedFilterTest, WithdrawsForALateFilterThatAVoterNamesAsInUse) {
   forwards_queries = false;
   cluster.get_extra_delay = [](NodeId source, NodeId target) {
