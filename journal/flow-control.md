@@ -47,3 +47,19 @@ The peak rate lasts 5 to 10 s, because ticks pause for 3 s after a member's fail
 - From idle, the window starts at 64 KiB per round trip. A step to 300,000 joins/s is late by up to 220 ms at three sites, and by 630 ms if it comes with a voter's death.
 - At 60 ms between sites the lease leaves 40 ms for a queue. Filters whose links are saturated there still leave `ready` briefly.
 - Inserts are served in order. After a fault at 80% load the rate returns at once, but sessions stay late until the other 20% have cleared up to 3 s of backlog.
+
+## Narrow paths
+
+Milliseconds in which some filter was not `ready` on the simulated clock, from 1 to 6 s of an overload, as the mean of four loads from 120 to 300% of the link:
+
+| Variant | 12,500 sessions/s, 5 ms per link | 25,000 | 25,000, 15 ms per link | 25,000, three sites |
+|---|---|---|---|---|
+| Before | 2,692 | 642 | 2,089 | 3,079 |
+| On a narrow path, a minimum of 5 ms, growth by 1.2 and 25 ms of headroom | 1,635 | 386 | 0 | 453 |
+| The same minimum, growth by 1.1, and the usual 40 ms of headroom. Chosen. | 0 | 0 | 1 | 795 |
+
+- The smaller headroom probably avoided every queue, so that the congestion ended after 2 s and the window returned to 64 KiB.
+- Scaling only the minimum failed `StandingBacklogUsesTheLinkAndWithdrawsNoFilter`: by its rate at 5 ms, and by a withdrawal at 10 ms.
+- A path counts as saturated after two reports that show both a queue and progress, so that a stall at a low load does not slow the growth afterwards.
+- Not built, because it changes fast paths too and needs a run at full size: limiting every saturated window to 70 ms, or else to the base delay and 25 ms, and keeping an upstream
+  whose batches still arrive. In shorter runs at three sites, that took the time from 1,155 to 103 ms at 100,000 sessions/s.

@@ -31,10 +31,18 @@ constexpr Duration kBaseDelayMax = 2 * kCurrentLease;
 constexpr size_t kUncongestedChunkDivisor = 2;
 constexpr size_t kCongestedChunkDivisor = 16;
 constexpr size_t kWindowBytesMin = 8 * kIpv4EntrySize;
+/// A saturated path is narrow if its peak rate needs this long for the congested minimum: below 820 kB/s by default.
+constexpr Duration kNarrowTransferDuration = kPollInterval / 2;
+constexpr int kSaturatedReportCountMin = 2;
+/// A narrow path's minimum, as a time at its peak rate, and its growth factor. Its capacity is known, and an overshoot
+/// also delays the replies that renew a filter's lease.
+constexpr Duration kNarrowMinimumDuration = kPollInterval / 4;
+constexpr double kNarrowGrowthFactor = 1.1;
 /// Bounds the memory for a receiver that acknowledges nothing.
 constexpr size_t kSegmentCountMax = 4096;
 
 double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+int64_t compute_bytes(double rate, Duration duration) { return static_cast<int64_t>(rate * to_seconds(duration)); }
 
 }  // namespace
 
@@ -62,13 +70,15 @@ void DelayWindow::record_acknowledgement(uint64_t position, Instant time) {
   if (delivered) update_base_delay(*delivered, time);
   update_rates();
   update_phase(time);
+  saturated_report_count_ = delivered && queueing_time_ == time ? saturated_report_count_ + 1 : 0;
+  if (saturated_report_count_ >= kSaturatedReportCountMin) saturation_time_ = time;
 }
 
 /// The newest segment is a probe if little was in flight at any time since the last report.
 void DelayWindow::select_probe() {
   const Report& report = reports_.back();
   if (!probe_ && !in_flight_.empty() && in_flight_.back().send_time >= report.time &&
-      sent_offset_ - report.delivered_offset <= 2 * congested_size_min_) {
+      sent_offset_ - report.delivered_offset <= 2 * compute_congested_size_min()) {
     probe_ = in_flight_.back();
   }
 }
@@ -130,17 +140,27 @@ void DelayWindow::update_phase(Instant time) {
 
 bool DelayWindow::is_congested() const { return clock_.is_recent(queueing_time_, kCongestionDuration); }
 
+bool DelayWindow::is_narrow() const {
+  return clock_.is_recent(saturation_time_, kCongestionDuration) &&
+         compute_bytes(std::ranges::max(peak_rates_), kNarrowTransferDuration) < congested_size_min_;
+}
+
+/// With the fixed minimum, no drain would empty a narrow path's queue, which would then pass for distance.
+int64_t DelayWindow::compute_congested_size_min() const {
+  if (!is_narrow()) return congested_size_min_;
+  return std::max<int64_t>(compute_bytes(std::ranges::max(peak_rates_), kNarrowMinimumDuration), kWindowBytesMin);
+}
+
 int64_t DelayWindow::compute_size(Duration base_delay) const {
-  const auto compute_bytes = [](double rate, Duration duration) {
-    return static_cast<int64_t>(rate * to_seconds(duration));
-  };
-  if (phase_ == Phase::kProbing) return congested_size_min_;
+  const int64_t size_min = compute_congested_size_min();
+  if (phase_ == Phase::kProbing) return size_min;
   const double rate = is_congested() ? congested_rate_ : std::ranges::max(peak_rates_);
-  if (phase_ == Phase::kDraining) return congested_size_min_ + compute_bytes(rate, base_delay * 3 / 4);
+  if (phase_ == Phase::kDraining) return size_min + compute_bytes(rate, base_delay * 3 / 4);
   const bool may_grow = clock_.has_elapsed(delay_rise_time_, get_base_delay() + 2 * kPollInterval);
-  const int64_t size = compute_bytes(may_grow ? kGrowthFactor * rate : rate,
+  const double growth_factor = is_narrow() ? kNarrowGrowthFactor : kGrowthFactor;
+  const int64_t size = compute_bytes(may_grow ? growth_factor * rate : rate,
                                      base_delay + (is_congested() ? kCongestedHeadroom : kHeadroom));
-  return is_congested() ? congested_size_min_ + size : std::max(uncongested_size_min_, size);
+  return is_congested() ? size_min + size : std::max(uncongested_size_min_, size);
 }
 
 /// A window that is sent at once would be a queue. So each report releases only the window of a short path, and a
@@ -150,7 +170,8 @@ int64_t DelayWindow::get_free_bytes() const {
   int64_t released_bytes = compute_size({});
   if (is_congested() || phase_ != Phase::kOpen) {
     const double fraction = to_seconds(clock_.get_now() - report.time) / to_seconds(get_base_delay() + kPollInterval);
-    released_bytes = congested_size_min_ / 2 + static_cast<int64_t>(fraction * static_cast<double>(get_size()));
+    released_bytes =
+        compute_congested_size_min() / 2 + static_cast<int64_t>(fraction * static_cast<double>(get_size()));
   }
   return std::min(report.delivered_offset + get_size(), report.sent_offset + released_bytes) - sent_offset_;
 }

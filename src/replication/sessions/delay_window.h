@@ -50,6 +50,9 @@ class DelayWindow {
 
   [[nodiscard]] Duration get_base_delay() const { return base_delay_.value_or(Duration{}); }
   [[nodiscard]] int64_t compute_size(Duration base_delay) const;
+  /// Returns true if the path has lately been saturated at a rate at which the minimal window is itself a queue.
+  [[nodiscard]] bool is_narrow() const;
+  [[nodiscard]] int64_t compute_congested_size_min() const;
   [[nodiscard]] bool is_base_delay_confirmed() const;
   void select_probe();
   void update_base_delay(const Segment& delivered, Instant time);
@@ -70,6 +73,9 @@ class DelayWindow {
   std::optional<uint64_t> drained_position_;  ///< The first that was sent within the reduced window.
   Instant delay_rise_time_ = kNever;
   Instant queueing_time_ = kNever;
+  /// The consecutive reports that showed both a queue and progress. A stall shows no progress until it ends.
+  int saturated_report_count_ = 0;
+  Instant saturation_time_ = kNever;
   /// In bytes per second: the maxima of this period and the previous one, and the maximum since the last queue.
   std::array<double, 2> peak_rates_{};
   Instant peak_period_start_ = kNever;

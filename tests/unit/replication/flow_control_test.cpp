@@ -168,6 +168,26 @@ TEST_F(FlowControlTest, StandingBacklogUsesTheLinkAndWithdrawsNoFilter) {
   EXPECT_TRUE(backlog.were_filters_ready);
 }
 
+TEST_F(FlowControlTest, StandingBacklogOnAVeryNarrowLinkWithdrawsNoFilter) {
+  cluster.link_delay = 4ms;
+  start_cluster(200'000);
+  limit_filter_rate(12'500);
+  run_load(25'000, 1s);  // The initial window is over 300 ms of this link.
+  const Measurement backlog = run_load(25'000, 6s);
+  EXPECT_GT(backlog.sessions_per_second, 12'500 / 2);
+  EXPECT_TRUE(backlog.were_filters_ready);
+}
+
+TEST_F(FlowControlTest, RateReturnsWithinThreeSecondsAfterANarrowLinkWidens) {
+  cluster.link_delay = 4ms;
+  start_cluster(900'000);
+  limit_filter_rate(12'500);
+  run_load(25'000, 2s);
+  limit_filter_rate(0);
+  run_load(150'000, 3s);
+  EXPECT_LT(run_load(150'000, 500ms).delay_ms_max, 250);
+}
+
 TEST_F(FlowControlTest, JitterDoesNotLowerTheRate) {
   start_cluster(1'300'000);
   // Every 150 ms, each link stalls for 50 ms.

@@ -100,7 +100,7 @@ TEST_F(KnownIssueTest, FullNarrowLinkKeepsEveryFilterReady) {
   cluster.link_delay = 4ms;
   start_cluster();
   const int unready_ms = measure_unready_ms(25'000, 2000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unready_ms, 0), "unready_ms");
+  EXPECT_EQ(unready_ms, 0);
 }
 
 TEST_F(KnownIssueTest, FullLinksAtThreeSitesKeepEveryFilterReady) {
