@@ -8,6 +8,7 @@
 #include "config/bootstrap_permit.h"
 #include "io/clock.h"
 #include "io/thread/thread_heap.h"
+#include "io/thread/thread_priority.h"
 #include "node/node_descriptor.h"
 #include "rules/changes/rule_editor.h"
 #include "rules/formats/codec.h"
@@ -54,6 +55,10 @@ replication::ReplicaOptions load_replica_options(const WorkerContext& context, c
       std::clamp(options.max_sessions * kRingBytesPerSession, size_t{4} << 20, options.ring_bytes_max);
   if (node.role == Role::kFilter) options.ring_bytes_max = std::min(options.ring_bytes_max, kFilterRingBytesMax);
   if (node.is_voter) options.busy_ring_bytes_max = options.max_sessions * kRingBytesPerSession;
+  // For the threads `replication`, `peer-live` and `peer-bulk`.
+  constexpr size_t kSpareCoreCount = 3;
+  options.has_spare_cores =
+      node.role == Role::kTracker && list_allowed_cores().size() >= node.worker_count + kSpareCoreCount;
   if (const auto lifetime = read_bootstrap_permit(context.get_directory(), context.get_cluster().cluster_id)) {
     options.bootstrap_deadline = read_clock() + *lifetime;
   }

@@ -2,10 +2,17 @@
 
 #include <algorithm>
 
+#include "replication/catch_up/pace.h"
+
 namespace seawall::replication {
 
 DeferredImage::DeferredImage(Core& core, SnapshotLoader& loader)
-    : clock_(core.clock), store_(core.store), peers_(core.peers), local_(core.local), loader_(loader) {}
+    : table_(core.table),
+      clock_(core.clock),
+      store_(core.store),
+      peers_(core.peers),
+      local_(core.local),
+      loader_(loader) {}
 
 /// The image may spare the link between two sites a snapshot.
 bool DeferredImage::is_current_at_this_site(NodeId node) const {
@@ -28,6 +35,13 @@ bool DeferredImage::update_holders() {
   return has_holder;
 }
 
+/// A donor that spares its workers takes several times as long as the image, after which the log may still suffice.
+bool DeferredImage::is_snapshot_slow(Duration load_duration) const {
+  const double fraction = loader_.get_fraction().value_or(1);
+  const double partition_count = fraction * static_cast<double>(table_.get_partition_count());
+  return fraction < 1 && partition_count * get_step_interval(Pace::kReduced) * 3 / 4 < load_duration;
+}
+
 void DeferredImage::update_deferral() {
   if (store_.was_verified()) local_.image_deferral = ImageDeferral::kNone;
   if (local_.image_deferral == ImageDeferral::kNone) return;
@@ -36,9 +50,13 @@ void DeferredImage::update_deferral() {
     const std::optional<NodeId> donor = loader_.get_donor();
     if (donor && is_current_at_this_site(*donor) && store_.get_state().awaited_nodes.none()) {
       superseding_version_ = store_.get_applied();
+      snapshot_time_ = clock_.get_now();
     } else {
       is_read_due_ = true;
     }
+  }
+  if (snapshot_time_ != kNever && clock_.has_elapsed(snapshot_time_, kResponseTimeout)) {
+    is_read_due_ |= is_snapshot_slow(clock_.get_now() - std::exchange(snapshot_time_, kNever));
   }
   const bool has_holder = superseding_version_ && update_holders();
   const auto may_donate = [this](const RosterEntry& node) { return is_current_at_this_site(node.id); };

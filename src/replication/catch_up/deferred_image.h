@@ -25,7 +25,9 @@ class DeferredImage {
   [[nodiscard]] bool is_current_at_this_site(NodeId node) const;
   /// Returns true if a process that has had `superseding_version_` is reachable.
   bool update_holders();
+  [[nodiscard]] bool is_snapshot_slow(Duration load_duration) const;
 
+  const SessionTable& table_;
   Clock& clock_;
   Store& store_;
   const PeerTable& peers_;
@@ -35,6 +37,8 @@ class DeferredImage {
   std::optional<Version> superseding_version_;
   std::map<NodeId, uint64_t> holder_incarnations_;
   Instant start_time_ = kNever;
+  /// The start of the first snapshot, until its speed has been checked.
+  Instant snapshot_time_ = kNever;
   /// When this node last heard a holder, or before the snapshot a possible donor.
   Instant source_time_ = kNever;
   bool is_read_due_ = false;

@@ -21,6 +21,7 @@ SnapshotDonor::SnapshotDonor(Core& core)
       view_(core.view),
       local_(core.local),
       outbox_(core.outbox),
+      has_spare_cores_(core.options.has_spare_cores),
       encoder_(core),
       run_time_(core.clock.get_now()) {}
 
@@ -49,7 +50,7 @@ void SnapshotDonor::send_recent_inserts(NodeId target) {
 }
 
 void SnapshotDonor::send_snapshots() {
-  if ((local_.is_lagging || local_.has_worker_backlog) && !requests_.empty()) {
+  if ((local_.is_lagging || (local_.has_worker_backlog && !has_spare_cores_)) && !requests_.empty()) {
     // A workers' backlog slows it less, because the snapshot may be for the tracker whose return ends the backlog.
     const Duration step_interval = get_step_interval(local_.is_lagging ? Pace::kSlow : Pace::kReduced);
     const bool is_overdue = clock_.get_now() - run_time_ > step_interval * 3 / 2;

@@ -36,6 +36,7 @@ class SnapshotDonor {
   const ViewState& view_;
   const LocalState& local_;
   Outbox& outbox_;
+  const bool has_spare_cores_;
   SnapshotEncoder encoder_;
   Bytes entries_;
   Instant run_time_;

@@ -31,6 +31,8 @@ struct ReplicaOptions {
   size_t busy_ring_bytes_max = 0;
   /// Optional memory that outlives the process, for a copy of the newest batches.
   std::span<uint8_t> retained_log;
+  /// Serving a snapshot takes no CPU time from the workers, so their backlog does not slow it.
+  bool has_spare_cores = false;
   /// The size at which a batch, or a part of a snapshot or rule set, is sent.
   size_t chunk_bytes = size_t{128} << 10;
   /// A part of the extra sessions ends once this many slots were read for it, which takes about 2 ms.

@@ -105,6 +105,14 @@ TEST_F(DeferredImageTest, ImageIsReadIfNoSnapshotStarts) {
   EXPECT_EQ(read_count, 1);
 }
 
+TEST_F(DeferredImageTest, ImageIsReadIfTheSnapshotIsSlow) {
+  for (const NodeId id : {0, 1}) cluster.get_node(id).part_transmission_time = 20ms;
+  const TestNode& voter = start_with_deferred_image(kVoter);
+  ASSERT_TRUE(run_until([&] { return voter.get_status().is_verified; }, 700ms));
+  EXPECT_EQ(read_count, 1);
+  expect_ready_with_all_sessions();
+}
+
 TEST_F(DeferredImageTest, ImageIsReadWhileTheViewAwaitsANode) {
   cluster.kill_node(5);
   for (const NodeId id : {0, 1, 2}) start_with_deferred_image(id);

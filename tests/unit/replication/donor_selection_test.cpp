@@ -66,5 +66,20 @@ TEST_F(DonorSelectionTest, FiltersOfARestartedSiteWaitForAVoterThatIsVerifiedLat
   EXPECT_THAT(snapshot_counts, ElementsAre(4, 4, 4));
 }
 
+TEST(SnapshotDonor, BacklogOfItsWorkersSlowsItOnlyWithoutSpareCores) {
+  for (const bool has_spare_cores : {false, true}) {
+    TestCluster cluster{3, 1};
+    cluster.options.max_sessions = 1'000'000;
+    cluster.options.has_spare_cores = has_spare_cores;
+    cluster.start_all();
+    cluster.run_for(500ms);
+    ASSERT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
+    for (const NodeId id : kVoters) cluster.get_node(id).replica.set_worker_backlog(true);
+    const TestNode& filter = cluster.start_node(kFirstFilter);
+    const Duration timeout = 2ms * filter.table.get_partition_count();
+    EXPECT_EQ(cluster.run_until([&] { return filter.get_status().is_verified; }, timeout), has_spare_cores);
+  }
+}
+
 }  // namespace
 }  // namespace seawall::replication
