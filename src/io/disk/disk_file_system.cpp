@@ -12,8 +12,6 @@
 namespace seawall {
 namespace {
 
-constexpr size_t kReadAheadBlockCount = 16;
-
 /// Creates `directory` and its missing parents, and syncs each new entry so that it survives a power loss.
 void create_durable_directory(const std::filesystem::path& directory) {
   std::error_code error;
@@ -46,12 +44,6 @@ std::vector<std::string> DiskFileSystem::list_files() const {
 
 size_t DiskFileSystem::read_file(const std::string& name, uint64_t offset, std::span<uint8_t> output) const {
   const FileDescriptor file = open_file(name, O_RDONLY);
-  // The kernel's read-ahead starts anew with each descriptor, so the disk would idle while the caller processes a
-  // block.
-  if (offset != 0) {
-    posix_fadvise(file.get(), static_cast<off_t>(offset + kReadAheadBlockCount * output.size()),
-                  static_cast<off_t>(output.size()), POSIX_FADV_WILLNEED);
-  }
   const ssize_t size = TEMP_FAILURE_RETRY(pread(file.get(), output.data(), output.size(), static_cast<off_t>(offset)));
   if (size < 0) throw_system_error("cannot read {} at offset {}", get_path(name), offset);
   return size;
