@@ -82,9 +82,13 @@ size_t count_expected_routers(const NodeStatuses& nodes, const UpgradeStep& step
 }
 
 /// A rollback takes the nodes that are not ready first, because it cannot take out a ready one before they are back.
+/// So does an upgrade with the node that an interrupted one has left drained.
 UpgradeStep& choose_next_step(UpgradePlan& plan, const NodeStatuses& nodes) {
   return *std::ranges::min_element(plan.steps, {}, [&](const UpgradeStep& step) {
-    return std::pair{!step.is_due(), step.is_due() && plan.is_rollback && get_status(nodes, step.name).is_ready()};
+    if (!step.is_due()) return std::pair{true, false};
+    const NodeStatus& node = get_status(nodes, step.name);
+    const bool was_left_drained = step.state == StepState::kStarted && node.is_draining;
+    return std::pair{false, plan.is_rollback ? node.is_ready() : !was_left_drained};
   });
 }
 
