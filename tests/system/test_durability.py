@@ -1,5 +1,6 @@
 """What the voters' disks keep across a stop of the whole site."""
 
+import os
 import shutil
 import signal
 from collections.abc import Callable
@@ -51,4 +52,20 @@ def test_a_voter_with_an_image_refuses_to_start_as_a_non_voter(cluster: LocalClu
     assert "voter = true" in cluster.run("tracker", "--name", "tracker-1", expected_exit_code=1).stderr
     config_path.write_text(config)
     cluster.start()
+    network.require_session_everywhere(40000)
+
+
+def test_a_large_image_restores_a_site_that_has_no_other(create_cluster) -> None:
+    cluster = create_cluster("--filters", 2)
+    names = ("tracker-1", "tracker-2", "tracker-3", "filter-1", "filter-2")
+    cluster.start_nodes(*names)
+    cluster.wait_until_ready()
+    network = Network(cluster)
+    network.establish_session(40000)
+    cluster.stop_nodes(*names, signal_number=signal.SIGINT)
+    for name in names[:2]:
+        (cluster.directory / "data" / name / "image").unlink()
+    os.truncate(cluster.directory / "data/tracker-3/image", 64 << 20)  # The zeros are ignored like a torn record.
+    cluster.start_nodes(*names)
+    cluster.wait_until_ready()
     network.require_session_everywhere(40000)

@@ -5,6 +5,12 @@
 #include "replication/catch_up/pace.h"
 
 namespace seawall::replication {
+namespace {
+
+/// Longer than the slow start of a transfer.
+constexpr Duration kSpeedSampleDuration = std::chrono::seconds(1);
+
+}  // namespace
 
 DeferredImage::DeferredImage(Core& core, SnapshotLoader& loader)
     : table_(core.table),
@@ -39,7 +45,7 @@ bool DeferredImage::update_holders() {
 bool DeferredImage::is_snapshot_slow(Duration load_duration) const {
   const double fraction = loader_.get_fraction().value_or(1);
   const double partition_count = fraction * static_cast<double>(table_.get_partition_count());
-  return fraction < 1 && partition_count * get_step_interval(Pace::kReduced) * 3 / 4 < load_duration;
+  return fraction < 1 && partition_count * get_step_interval(Pace::kReduced) * 9 / 10 < load_duration;
 }
 
 void DeferredImage::update_deferral() {
@@ -55,7 +61,7 @@ void DeferredImage::update_deferral() {
       is_read_due_ = true;
     }
   }
-  if (snapshot_time_ != kNever && clock_.has_elapsed(snapshot_time_, kResponseTimeout)) {
+  if (snapshot_time_ != kNever && clock_.has_elapsed(snapshot_time_, kSpeedSampleDuration)) {
     is_read_due_ |= is_snapshot_slow(clock_.get_now() - std::exchange(snapshot_time_, kNever));
   }
   const bool has_holder = superseding_version_ && update_holders();

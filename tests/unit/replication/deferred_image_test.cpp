@@ -108,7 +108,7 @@ TEST_F(DeferredImageTest, ImageIsReadIfNoSnapshotStarts) {
 TEST_F(DeferredImageTest, ImageIsReadIfTheSnapshotIsSlow) {
   for (const NodeId id : {0, 1}) cluster.get_node(id).part_transmission_time = 20ms;
   const TestNode& voter = start_with_deferred_image(kVoter);
-  ASSERT_TRUE(run_until([&] { return voter.get_status().is_verified; }, 700ms));
+  ASSERT_TRUE(run_until([&] { return voter.get_status().is_verified; }, 1300ms));
   EXPECT_EQ(read_count, 1);
   expect_ready_with_all_sessions();
 }
