@@ -87,6 +87,7 @@ TEST_F(KnownIssueTest, FilterOnDelayedLinksReturnsSoonAfterTheOtherFiltersDie) {
   // For 1 s its input is the same as if the others were alive. A voter notices their silence after 100 ms, the next
   // poll follows within 80 ms, and the voter's report must last 100 ms.
   EXPECT_LE(outage_ms, 1300);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(outage_ms, 1000), "outage_ms");
 }
 
 TEST_F(KnownIssueTest, FilterOnNarrowLinksReturnsSoonAfterTheOtherFiltersDie) {
