@@ -106,6 +106,7 @@ inline bool Filter::try_hold_fragment(size_t index, const FragmentSummary& summa
   Packet packet{};
   parse_datagram(batch_.datagrams[index], packet);
   if (is_held && packet.ttl < kFragmentTtlMin) {
+    if (charge.budget != nullptr) charge.budget->refund_datagram(summary.target);
     verdict = {Reason::kUnrelatedFragment};
     return false;
   }

@@ -34,10 +34,10 @@ class ReceivePacer {
   }
 
   /// Returns the time between two reads if the first and its processing took `work`. The longer wait saves CPU time
-  /// only in a reader that uses over a sixteenth of a core. It ends early enough that waiting and processing together
+  /// only in a reader that uses over an eighth of a core. It ends early enough that waiting and processing together
   /// take at most three intervals.
   Duration compute_period(Duration work) const {
-    return std::clamp(std::min(16 * work, 3 * interval_ - work), interval_, 2 * interval_);
+    return std::clamp(std::min(8 * work, 3 * interval_ - work), interval_, 2 * interval_);
   }
 
   /// Sleeps until the next read is due, for at most `timeout`.
@@ -57,8 +57,10 @@ class ReceivePacer {
   std::optional<Sleep> schedule_sleep(Instant now, Duration timeout) {
     if (!should_wait_ || timeout <= Duration{}) return std::nullopt;
     const Duration sleep_min = interval_ / 4;
-    const Duration period = compute_period(now - period_start_);
-    const bool is_armed = armed_deadline_ > now + sleep_min && armed_deadline_ <= now + std::min(timeout, period);
+    const Duration work = now - period_start_;
+    const Duration period = compute_period(work);
+    const bool is_armed = armed_deadline_ > now + sleep_min &&
+                          armed_deadline_ <= now + std::min({timeout, period, 3 * interval_ - 2 * work});
     if (!is_armed && period_start_ + period <= now + sleep_min) return std::nullopt;
     const Instant deadline = is_armed ? armed_deadline_ : now + std::min(period_start_ + period - now, timeout);
     if (std::exchange(was_idle_, false)) return Sleep{deadline};

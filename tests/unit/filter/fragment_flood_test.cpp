@@ -192,8 +192,8 @@ class RepeatedFragmentFlood : public testing::Test {
  protected:
   void send_flood(Duration duration) {
     for (int step = 0; step < duration / interval; ++step, ++number_, site.advance_time(interval)) {
-      const PacketSpec flood =
-          make_udp(make_spoofed_address(number_ % 400), 1024, make_wide_server(number_ % server_count));
+      PacketSpec flood = make_udp(make_spoofed_address(number_ % 400), 1024, make_wide_server(number_ % server_count));
+      flood.ttl = ttl;
       const std::vector<Bytes> fragments = build_fragments(flood, number_ / 400, 2, 64);
       site.send_fragment(fragments[0]);
       if (is_complete) site.send_fragment(fragments[1]);
@@ -223,6 +223,7 @@ class RepeatedFragmentFlood : public testing::Test {
   Duration interval = 25us;
   uint32_t server_count = 4;
   bool is_complete = false;
+  uint8_t ttl = PacketSpec{}.ttl;
 
  private:
   uint32_t number_ = 0;
@@ -236,6 +237,13 @@ TEST_F(RepeatedFragmentFlood, LeavesOtherServicesServersAndAllowedDatagrams) {
     EXPECT_EQ(count_delivered_datagrams(0, 30'000), 10);
     EXPECT_EQ(count_delivered_datagrams(100, kGamePort), 10);
   }
+}
+
+TEST_F(RepeatedFragmentFlood, WithALowTtlSpendsNoBudget) {
+  ttl = 1;
+  server_count = 1;
+  send_flood(1s);
+  EXPECT_EQ(count_delivered_datagrams(0, kGamePort), 10);
 }
 
 TEST_F(RepeatedFragmentFlood, IsRefusedOnlyUnderAnOverload) {

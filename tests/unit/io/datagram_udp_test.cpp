@@ -195,8 +195,7 @@ TEST(ReceivePacer, DoesNotSleepAfterSparseReads) {
 
 TEST(ReceivePacer, WaitsLongerOnlyUnderLoadAndBoundsTheDelay) {
   const ReceivePacer pacer(200us);
-  EXPECT_EQ(pacer.compute_period(10us), 200us);
-  EXPECT_EQ(pacer.compute_period(20us), 320us);
+  EXPECT_EQ(pacer.compute_period(20us), 200us);
   EXPECT_EQ(pacer.compute_period(100us), 400us);
   for (Duration work{}; work <= 400us; work += 10us) EXPECT_LE(pacer.compute_period(work) + work, 600us);
 }
@@ -261,6 +260,20 @@ TEST_F(BusyReceivePacer, SleepsAWholePeriodAndArmsNoTimerAheadAfterAnEmptyRead) 
   pacer_.record_read(kReadTime + 950us, 1, false);
   EXPECT_THAT(pacer_.schedule_sleep(kReadTime + 1050us, 1s),
               Optional(FieldsAre(kReadTime + 1350us, false, kReadTime + 1750us)));
+}
+
+TEST_F(BusyReceivePacer, BoundsTheDelayWhenTheWorkRisesAfterATimerWasArmed) {
+  for (Duration work{}; work <= 400us; work += 10us) {
+    ReceivePacer pacer(200us);
+    pacer.record_read(kReadTime - 400us, 1, false);
+    pacer.record_read(kReadTime, 1, false);
+    pacer.schedule_sleep(kReadTime + 100us, 1s);
+    const Instant read_time = kReadTime + 400us;
+    pacer.record_read(read_time, 1, false);
+    if (const auto sleep = pacer.schedule_sleep(read_time + work, 1s)) {
+      EXPECT_LE(sleep->deadline - read_time + work, 600us);
+    }
+  }
 }
 
 TEST_F(BusyReceivePacer, DoesNotSleepWhenProcessingTakesThePeriod) {
