@@ -1,9 +1,7 @@
 """Nodes crash, or keep their build, during `seawall upgrade`."""
 
-import json
 import os
 import signal
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -27,52 +25,6 @@ def test_upgrade_stops_if_an_upgraded_node_crashes_and_restarts(cluster: LocalCl
     assert "filter-1 has crashed since it was upgraded" in error
     assert all(pid == old_pids[name] for name, pid in get_field(cluster, "pid").items() if name.startswith("tracker"))
     cluster.run("upgrade", "--resume", *NO_SETTLING)
-
-
-def test_next_filter_is_not_restarted_if_the_watched_one_crashes_during_its_drain(create_cluster) -> None:
-    cluster = create_cluster("--filters", 4).start()
-    network = Network(cluster)
-    network.establish_session(40000)
-    node = cluster.get_nodes()["filter-2"]
-    with ThreadPoolExecutor() as executor:
-        # The packets prolong the drain.
-        with network.repeat_packet(node, build_tcp_packet(40000, ACK, 1001, 5001, is_inbound=True)):
-            upgrade = executor.submit(cluster.run, "upgrade", expected_exit_code=1)
-            wait_until(lambda: cluster.get_nodes()["filter-2"]["is_draining"])
-            os.kill(get_field(cluster, "pid")["filter-1"], signal.SIGKILL)
-        assert "filter-1 exited soon after it became ready" in upgrade.result().stderr
-    cluster.wait_until_ready()
-    assert get_field(cluster, "pid")["filter-2"] == node["pid"]
-
-
-def test_resume_takes_the_node_that_a_killed_upgrade_left_drained_first(create_cluster) -> None:
-    cluster = create_cluster("--filters", 4).start()
-    network = Network(cluster)
-    network.establish_session(40000)
-    node = cluster.get_nodes()["filter-2"]
-    with (
-        network.repeat_packet(node, build_tcp_packet(40000, ACK, 1001, 5001, is_inbound=True)),
-        subprocess.Popen([SEAWALL, "upgrade", "--cluster", cluster.directory]) as process,
-    ):
-        try:
-            wait_until(lambda: cluster.get_nodes()["filter-2"]["is_draining"])
-        finally:
-            process.kill()
-    output = cluster.run("upgrade", "--resume", *NO_SETTLING).stdout
-    assert output.index("[2/7] filter-2") < output.index("[1/7] filter-1")
-
-
-def test_filter_is_not_drained_while_its_only_replacement_is_watched(cluster: LocalCluster) -> None:
-    network = Network(cluster)
-    network.establish_session(40000)
-    node = cluster.get_nodes()["filter-2"]
-    with ThreadPoolExecutor() as executor:
-        with network.repeat_packet(node, build_tcp_packet(40000, ACK, 1001, 5001, is_inbound=True)):
-            upgrade = executor.submit(cluster.run, "upgrade")
-            wait_until(lambda: cluster.get_nodes()["filter-2"]["is_draining"])
-            steps = json.loads((cluster.directory / "run/upgrade.json").read_text())["steps"]
-        upgrade.result()
-    assert [step["state"] for step in steps[:2]] == ["done", "started"]
 
 
 def test_rollback_continues_if_a_node_crashes_during_its_drain(cluster: LocalCluster, tmp_path: Path) -> None:

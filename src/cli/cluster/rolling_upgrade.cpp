@@ -21,8 +21,6 @@ using replication::StopObstacle;
 /// A node may be unready for this long, as during a change of the primary, without stopping the upgrade.
 constexpr std::chrono::seconds kHealthTimeout{3};
 constexpr std::chrono::milliseconds kHealthPollInterval{100};
-/// The longest drain of a filter whose routers follow BFD.
-constexpr std::chrono::seconds kDrainDurationMax{1};
 
 const NodeStatus& get_status(const NodeStatuses& nodes, const std::string& name) { return *find_status(nodes, name); }
 
@@ -82,19 +80,10 @@ size_t count_expected_routers(const NodeStatuses& nodes, const UpgradeStep& step
 }
 
 /// A rollback takes the nodes that are not ready first, because it cannot take out a ready one before they are back.
-/// So does an upgrade with the node that an interrupted one has left drained.
 UpgradeStep& choose_next_step(UpgradePlan& plan, const NodeStatuses& nodes) {
   return *std::ranges::min_element(plan.steps, {}, [&](const UpgradeStep& step) {
-    if (!step.is_due()) return std::pair{true, false};
-    const NodeStatus& node = get_status(nodes, step.name);
-    const bool was_left_drained = step.state == StepState::kStarted && node.is_draining;
-    return std::pair{false, plan.is_rollback ? node.is_ready() : !was_left_drained};
+    return std::pair{!step.is_due(), step.is_due() && plan.is_rollback && get_status(nodes, step.name).is_ready()};
   });
-}
-
-void watch_until(const UpgradeStep& step, Instant end_time) {
-  run_with_progress("watching " + step.name,
-                    [&] { sleep_unless_interrupted(std::max(end_time - read_clock(), Duration::zero())); });
 }
 
 /// The crash counts of the nodes that have been upgraded, by name.
@@ -264,22 +253,8 @@ void RollingUpgrade::run_steps(UpgradePlan& plan, const NodeStatuses& initial_no
   require_readable_rules(plan, initial_nodes);
   if (plan.is_rollback) restore_failed_nodes(plan);
   CrashCounts crash_counts;
-  std::optional<Watch> watch;
   while (!plan.is_finished()) {
     NodeStatuses nodes = fetch_nodes_with_progress();
-    if (UpgradeStep* step = watch ? find_overlapping_step(plan, nodes, *watch) : nullptr) {
-      require_readable_rules(*step, nodes);
-      start_step(plan, *step, nodes, DrainOverride::kNone, [&] {
-        finish_watch(plan, *watch);
-        require_no_new_crash(plan, require_healthy_cluster(step->name), crash_counts);
-      });
-      watch = start_watch(*step);
-      continue;
-    }
-    if (watch) {
-      finish_watch(plan, *std::exchange(watch, std::nullopt));
-      continue;
-    }
     require_no_new_crash(plan, nodes, crash_counts);
     UpgradeStep& step = choose_next_step(plan, nodes);
     const NodeStatus node = get_status(nodes, step.name);
@@ -292,7 +267,7 @@ void RollingUpgrade::run_steps(UpgradePlan& plan, const NodeStatuses& initial_no
     const bool lacks_replacement = policy_.is_forced && is_only_node_at_site(cluster_, cluster_.get_node(step.name));
     start_step(plan, step, nodes,
                lacks_replacement ? DrainOverride::kAll : choose_drain_override(policy_, plan, nodes, node));
-    watch = start_watch(step);
+    finish_step(plan, step);
   }
   const NodeStatuses final_nodes = require_healthy_cluster();
   require_no_new_crash(plan, final_nodes, crash_counts);
@@ -379,29 +354,8 @@ bool RollingUpgrade::wait_for_quorum(Duration timeout) const {
   }
 }
 
-UpgradeStep* RollingUpgrade::find_overlapping_step(UpgradePlan& plan, const NodeStatuses& nodes,
-                                                   const Watch& watch) const {
-  const auto step = std::ranges::find_if(
-      plan.steps, [&](const UpgradeStep& candidate) { return candidate.is_due() && &candidate != watch.step; });
-  if (step == plan.steps.end() || policy_.settle_time == Duration::zero() ||
-      !std::ranges::all_of(nodes, &NodeStatus::is_ready) ||
-      has_process_exited(watch.ready_status, get_status(nodes, watch.step->name))) {
-    return nullptr;
-  }
-  const NodeStatus& node = get_status(nodes, step->name);
-  const auto is_unwatched = [&](const NodeStatus& other) { return other.name != watch.step->name; };
-  const auto can_replace = [&](const NodeStatus& other) {
-    const bool has_every_router = other.connected_router_count >= std::max(other.router_count, node.router_count);
-    return is_unwatched(other) && other.name != node.name && other.role == node.role && other.site == node.site &&
-           (has_every_router || node.connected_router_count == 0);
-  };
-  const bool is_spare =
-      std::ranges::any_of(nodes, can_replace) && !find_stop_obstacle(nodes, node, policy_.roster_counts, is_unwatched);
-  return is_spare ? &*step : nullptr;
-}
-
 void RollingUpgrade::start_step(UpgradePlan& plan, UpgradeStep& step, const NodeStatuses& nodes,
-                                DrainOverride drain_override, const std::function<void()>& check_restart) const {
+                                DrainOverride drain_override) const {
   print_progress(fmt::format("[{}/{}] {}", &step - plan.steps.data() + 1, plan.steps.size(), step.name));
   step.router_count = count_expected_routers(nodes, step);
   step.state = StepState::kStarted;
@@ -410,34 +364,23 @@ void RollingUpgrade::start_step(UpgradePlan& plan, UpgradeStep& step, const Node
   const NodeConfig& node = cluster_.get_node(step.name);
   NodeRestarter(directory_, plan.restart_command, policy_.ready_timeout)
       .restart_node(node, {node, secrets_}, step, drain_override, [&] {
-        if (check_restart) check_restart();
         // Until the drain, the primary could accept a change that needs the node's present release.
         if (get_status(nodes, step.name).is_ready()) require_readable_rules(step, nodes);
       });
 }
 
-RollingUpgrade::Watch RollingUpgrade::start_watch(UpgradeStep& step) const {
+void RollingUpgrade::finish_step(UpgradePlan& plan, UpgradeStep& step) const {
   const NodeControl control(cluster_.get_node(step.name), secrets_);
   const NodeStatus status = control.wait_until_ready(policy_.ready_timeout, step.router_count);
   print_progress(
       fmt::format("  {} is ready after {:.1f} s with build {}", step.name, status.uptime_seconds, status.build));
-  const Instant end_time = read_clock() + policy_.settle_time;
-  watch_until(step, end_time - kDrainDurationMax);
-  return {&step, status, end_time};
-}
-
-void RollingUpgrade::finish_watch(UpgradePlan& plan, const Watch& watch) const {
-  UpgradeStep& step = *watch.step;
-  watch_until(step, watch.end_time);
-  const NodeControl control(cluster_.get_node(step.name), secrets_);
-  if (control.wait_until_ready(kHealthTimeout, step.router_count).pid != watch.ready_status.pid) {
+  run_with_progress("watching " + step.name, [&] { sleep_unless_interrupted(policy_.settle_time); });
+  if (control.wait_until_ready(kHealthTimeout, step.router_count).pid != status.pid) {
     throw Error("{} exited soon after it became ready; read its log", step.name);
   }
   step.state = StepState::kDone;
-  infer_previous_builds(plan, {watch.ready_status});
+  infer_previous_builds(plan, {status});
   save_upgrade_plan(get_plan_path(), plan);
 }
-
-void RollingUpgrade::finish_step(UpgradePlan& plan, UpgradeStep& step) const { finish_watch(plan, start_watch(step)); }
 
 }  // namespace seawall

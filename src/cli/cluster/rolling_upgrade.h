@@ -9,7 +9,7 @@ namespace seawall {
 struct UpgradePolicy {
   /// How long the restart command may run, and how long a restarted node may take to answer and to become ready.
   Duration ready_timeout = kReadyTimeout;
-  /// How long it must then stay ready before the next node is restarted.
+  /// How long it must then stay ready before the next node is drained.
   Duration settle_time = std::chrono::seconds{1};
   /// Drains a filter even if no other is ready, a voter even if no two others are, and stops either even if the
   /// activation quorum needs it.
@@ -45,13 +45,6 @@ class RollingUpgrade {
   std::filesystem::path get_plan_path() const { return directory_.get_run_directory() / "upgrade.json"; }
 
  private:
-  /// The settle time of a restarted node.
-  struct Watch {
-    UpgradeStep* step = nullptr;
-    NodeStatus ready_status;
-    Instant end_time;
-  };
-
   NodeStatuses fetch_nodes() const;
   NodeStatuses fetch_nodes_with_progress() const;
   void run_steps(UpgradePlan& plan, const NodeStatuses& initial_nodes) const;
@@ -62,14 +55,8 @@ class RollingUpgrade {
   void require_readable_rules(const UpgradePlan& plan, const NodeStatuses& nodes) const;
   void restore_failed_nodes(UpgradePlan& plan) const;
   bool wait_for_quorum(Duration timeout) const;
-  /// Returns the step after that of `watch`, if the cluster could spare its node even without the watched one.
-  UpgradeStep* find_overlapping_step(UpgradePlan& plan, const NodeStatuses& nodes, const Watch& watch) const;
-  /// `nodes` is the current status of the cluster. `check_restart` runs after the drain, which its exception undoes.
-  void start_step(UpgradePlan& plan, UpgradeStep& step, const NodeStatuses& nodes, DrainOverride drain_override,
-                  const std::function<void()>& check_restart = nullptr) const;
-  /// Waits until the node is ready, and until no more of the settle time is left than a drain takes.
-  Watch start_watch(UpgradeStep& step) const;
-  void finish_watch(UpgradePlan& plan, const Watch& watch) const;
+  /// `nodes` is the current status of the cluster.
+  void start_step(UpgradePlan& plan, UpgradeStep& step, const NodeStatuses& nodes, DrainOverride drain_override) const;
   void finish_step(UpgradePlan& plan, UpgradeStep& step) const;
 
   ClusterDirectory directory_;

@@ -145,7 +145,7 @@ void add_upgrade_command(CLI::App& app) {
                   "Seconds for the restart command, and for the node to be ready")
       ->check(CLI::Range(1.0, 86400.0))
       ->capture_default_str();
-  command.add_option("--settle", options->settle_seconds, "Seconds to watch a node before the next is restarted")
+  command.add_option("--settle", options->settle_seconds, "Seconds to watch a node before the next is drained")
       ->check(CLI::Range(0.0, 86400.0))
       ->capture_default_str();
   command.callback([common = add_common_options(command, false), options] { run_upgrade(*common, *options); });
