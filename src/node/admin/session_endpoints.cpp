@@ -63,7 +63,7 @@ void send_server_sessions(AdminApi& api, const HttpRequest& request, HttpRespons
   const std::string reply =
       list_sessions(
           api, selector, limit,
-          [&](const SessionEntry& entry) { return server.has_flow(entry.key) && (!is_tenant || is_own(entry.key)); },
+          [&](const SessionEntry& entry) { return server.has_flow(entry.key) && (!is_tenant || is_own(entry)); },
           [](double /*fraction*/) {})
           .dump();
   request.memory->release();  // A client that stops reading must delay no other request.

@@ -1,11 +1,14 @@
 #include "node/admin/tenant_sessions.h"
 
+#include <algorithm>
+#include <chrono>
 #include <map>
 
 #include "node/admin/rules_endpoints.h"
 #include "node/admin/server_endpoints.h"
 #include "node/admin/session_queries.h"
 #include "node/traffic/traffic_collector.h"
+#include "replication/sessions/session_stamp.h"
 #include "rules/changes/customer_changes.h"
 #include "rules/model/flow_filter.h"
 
@@ -24,14 +27,30 @@ std::vector<rules::Server> list_assigned_servers(const rules::Spec& spec, const 
   }
 }
 
+/// Returns a test of whether the primary has established or refreshed a session after `time`, in seconds since 1970.
+std::function<bool(const SessionEntry&)> make_activity_test(WorkerContext& context, int64_t time) {
+  replication::ReplicatedState state;
+  const auto timeouts = get_timeout_ticks(context);
+  for (size_t index = 0; index < timeouts.size(); ++index) state.timeouts.at(index).next_ticks = timeouts[index];
+  const auto age = std::chrono::system_clock::now() - std::chrono::system_clock::from_time_t(time + 1);
+  state.clock.tick =
+      context.get_table().get_clock().tick - static_cast<int32_t>(std::min<int64_t>(age / kTickDuration, kTickSpanMax));
+  return [state](const SessionEntry& entry) {
+    return entry.value.active_until > replication::compute_active_until(state, entry.key, entry.value.timeout_class);
+  };
+}
+
 }  // namespace
 
 void record_former_flows(AdminApi& api, rules::ServerEdit& edit) {
-  const std::vector<rules::Server> servers = list_assigned_servers(api.get_context().get_rules()->get_spec(), edit);
   edit.former_flows.clear();
-  if (servers.empty()) return;
+  // This node's set may be outdated, so it cannot prove that a stated tenant is unchanged.
+  const bool states_tenant = std::ranges::any_of(edit.tenants, [](const auto& item) { return !item.second.empty(); });
+  if (!states_tenant && list_assigned_servers(api.get_context().get_rules()->get_spec(), edit).empty()) return;
   // The table then has every session that was established before the call, also after a pause or a partition.
   wait_for_current_rules(api, /*ignores_pending_set=*/true);
+  const std::vector<rules::Server> servers = list_assigned_servers(api.get_context().get_rules()->get_spec(), edit);
+  if (servers.empty()) return;
   std::multimap<Address, SelectedServer> servers_by_address;
   std::map<std::string, std::vector<uint64_t>> hashes_by_name;
   for (const rules::Server& server : servers) {
@@ -55,10 +74,12 @@ void record_former_flows(AdminApi& api, rules::ServerEdit& edit) {
   for (const auto& [name, hashes] : hashes_by_name) edit.former_flows[name] = rules::make_flow_filter(hashes);
 }
 
-std::function<bool(const SessionKey&)> make_ownership_test(AdminApi& api, const rules::Customer& customer) {
-  return [&api, &customer, continued = std::optional<traffic::FlowHashes>()](const SessionKey& key) mutable {
-    const uint64_t flow_hash = rules::hash_flow(key);
-    if (!rules::may_contain_flow(customer.former_flows, flow_hash)) return true;
+std::function<bool(const SessionEntry&)> make_ownership_test(AdminApi& api, const rules::Customer& customer) {
+  return [&api, &customer, is_later = make_activity_test(api.get_context(), customer.assignment_time),
+          continued = std::optional<traffic::FlowHashes>()](const SessionEntry& entry) mutable {
+    const uint64_t flow_hash = rules::hash_flow(entry.key);
+    // `former_flows` lacks the sessions that started between the scan and the assignment.
+    if (!rules::may_contain_flow(customer.former_flows, flow_hash)) return is_later(entry);
     if (!continued) continued = traffic::fetch_continued_flows(api, customer);
     return continued->contains(flow_hash);
   };

@@ -9,11 +9,11 @@
 
 namespace seawall {
 
-/// Sets `edit.former_flows`. If the edit assigns a server, this waits until the node is current and scans the session
-/// table. It throws HttpError 503 if either fails.
+/// Sets `edit.former_flows`. If the edit states a tenant or assigns a server, this waits until the node is current. It
+/// scans the session table for the assigned servers, and throws HttpError 503 if either fails.
 void record_former_flows(AdminApi& api, rules::ServerEdit& edit);
 
 /// Returns a test of whether the tenant of `customer` may see a session of that server. It may ask the other nodes.
-std::function<bool(const SessionKey&)> make_ownership_test(AdminApi& api, const rules::Customer& customer);
+std::function<bool(const SessionEntry&)> make_ownership_test(AdminApi& api, const rules::Customer& customer);
 
 }  // namespace seawall
