@@ -12,8 +12,8 @@ timeouts, and the tick minus a wall-clock age. A tester broke it in six ways, tw
 | **Record the former flows in the rule set** | Chosen |
 
 **Design.** The node that receives an edit scans its table if the edit assigns a server. It first proves that it is current, because a paused or cut-off node would miss sessions. It sends a Bloom filter of the flows on its ports. The primary stores it as `Customer::former_flows`, so it is replicated,
-stored and backed up with the assignment. A session outside the filter started later, and is shown at once. One inside is shown only if some node's `TrafficRecorder` has sampled a forwarded packet of it under
-this assignment (`ContinuedFlows`). No clock, tick or timeout takes part.
+stored and backed up with the assignment. A session outside the filter started after the scan. It is shown if its value also proves a refresh after the second of the assignment, by the first rule. One inside is shown only if some node's `TrafficRecorder` has sampled a forwarded packet of it under
+this assignment (`ContinuedFlows`).
 
 Every gap fails towards hiding: an edit that arrives without a filter, because its node's set was outdated or it exceeds 2 million flows, records a filter of all flows. A false positive (under 0.1%), or a restart
 of the node that saw the packet, hides a session until its next sampled packet.
@@ -22,4 +22,4 @@ of the node that saw the packet, hides a session until its next sampled packet.
 usually none, and stays until the next assignment. A listing that meets a former flow asks every node once. A player who was connected at the assignment appears after a sampled packet instead of after the next refresh:
 seconds instead of minutes if active, but possibly never if nearly idle on a site that samples a few percent.
 
-**Not covered.** A session that starts between the scan and the activation, while the request runs, counts as the new tenant's. So does one that an operator imports from before the assignment if it had expired by then.
+**Not covered.** A session that starts between the scan and the activation is hidden by the first rule alone, with its gaps. So is one that an operator imports from before the assignment if it had expired by then.
