@@ -22,4 +22,11 @@ of the node that saw the packet, hides a session until its next sampled packet.
 usually none, and stays until the next assignment. A listing that meets a former flow asks every node once. A player who was connected at the assignment appears after a sampled packet instead of after the next refresh:
 seconds instead of minutes if active, but possibly never if nearly idle on a site that samples a few percent.
 
-**Not covered.** A session that starts between the scan and the activation is hidden by the first rule alone, with its gaps. So is one that an operator imports from before the assignment if it had expired by then.
+**The delayed reply.** The first rule works in whole seconds and ticks, so it also hid a session that started right after the reply. The request's thread now sleeps, without a lock, until the next whole second plus 650 ms (two ticks and the tick credit).
+Six assignments took 0.79 to 1.62 s instead of about 0.1 s, and a session that started at the reply was listed in each. A sleeping request holds one of the node's 128 request slots.
+With a 30 s timeout, 50 of 50 active sessions that started during the request appeared at their first refresh, after 19 to 21 s.
+
+The rule also counts a tick as `kLocalTickDuration` (275 ms). With the nominal 250 ms, its threshold moves back by a tenth of the assignment's age, so it would stop hiding within about 10 s. With 275 ms, 0 of 340 sessions were listed after 25 s.
+
+**Not covered.** A session that starts between the scan and the activation is hidden by the first rule alone, with its gaps: it is shown if it starts after the second of the assignment, if it gets a new value without a packet,
+or once ticks have been late by about as long as it preceded the end of that second. After an increase of its timeout, a hidden session can need a second refresh. The first rule is also all that hides a session that an operator imports from before the assignment if it had expired by then.

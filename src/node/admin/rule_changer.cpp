@@ -69,7 +69,8 @@ ChangeResult RuleChanger::submit_request(ChangeRequest request, bool may_be_repe
       // Only the primary knows whether it has accepted an earlier copy.
       if (!may_be_repeated) refuse_hazards(request.session_check);
     }
-    if (auto* edit = std::get_if<rules::ServerEdit>(&request.operation)) record_former_flows(api_, *edit);
+    auto* const edit = std::get_if<rules::ServerEdit>(&request.operation);
+    if (edit != nullptr) record_former_flows(api_, *edit);
     request.known_version = load_rule_version(api_).id.version;
     // The primary may be this node, whose editor then needs as much memory as the check did.
     if (std::holds_alternative<rules::Push>(request.operation))
@@ -78,6 +79,7 @@ ChangeResult RuleChanger::submit_request(ChangeRequest request, bool may_be_repe
     ChangeResult result = send_to_primary(request, response);
     if (result.status == ChangeStatus::kCheckOutdated && read_clock() < deadline - kRecheckTimeMin) continue;
     require_change_success(result);
+    if (edit != nullptr && !edit->former_flows.empty()) wait_until_new_sessions_are_visible(api_);
     return result;
   }
 }

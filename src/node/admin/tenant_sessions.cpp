@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <chrono>
 #include <map>
+#include <thread>
 
+#include "io/clock.h"
 #include "node/admin/rules_endpoints.h"
 #include "node/admin/server_endpoints.h"
 #include "node/admin/session_queries.h"
@@ -33,8 +35,8 @@ std::function<bool(const SessionEntry&)> make_activity_test(WorkerContext& conte
   const auto timeouts = get_timeout_ticks(context);
   for (size_t index = 0; index < timeouts.size(); ++index) state.timeouts.at(index).next_ticks = timeouts[index];
   const auto age = std::chrono::system_clock::now() - std::chrono::system_clock::from_time_t(time + 1);
-  state.clock.tick =
-      context.get_table().get_clock().tick - static_cast<int32_t>(std::min<int64_t>(age / kTickDuration, kTickSpanMax));
+  const int64_t tick_count = std::min<int64_t>(age / replication::kLocalTickDuration, kTickSpanMax);
+  state.clock.tick = context.get_table().get_clock().tick - static_cast<int32_t>(tick_count);
   return [state](const SessionEntry& entry) {
     return entry.value.active_until > replication::compute_active_until(state, entry.key, entry.value.timeout_class);
   };
@@ -72,6 +74,14 @@ void record_former_flows(AdminApi& api, rules::ServerEdit& edit) {
     }
   });
   for (const auto& [name, hashes] : hashes_by_name) edit.former_flows[name] = rules::make_flow_filter(hashes);
+}
+
+void wait_until_new_sessions_are_visible(AdminApi& api) {
+  // The most by which make_activity_test errs: it rounds the age down, and a tick may end at once or be shortened.
+  constexpr Duration kTickErrorMax = 2 * replication::kLocalTickDuration + replication::kTickCreditMax;
+  const auto now = std::chrono::system_clock::now();
+  const Instant end = read_clock() + (std::chrono::ceil<std::chrono::seconds>(now) - now) + kTickErrorMax;
+  while (read_clock() < end && !api.is_stopping()) std::this_thread::sleep_for(replication::kPollInterval);
 }
 
 std::function<bool(const SessionEntry&)> make_ownership_test(AdminApi& api, const rules::Customer& customer) {

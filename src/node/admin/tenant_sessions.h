@@ -13,6 +13,9 @@ namespace seawall {
 /// scans the session table for the assigned servers, and throws HttpError 503 if either fails.
 void record_former_flows(AdminApi& api, rules::ServerEdit& edit);
 
+/// Call it after an assignment, without a lock. It sleeps for up to 1.7 s, until a new session passes the test below.
+void wait_until_new_sessions_are_visible(AdminApi& api);
+
 /// Returns a test of whether the tenant of `customer` may see a session of that server. It may ask the other nodes.
 std::function<bool(const SessionEntry&)> make_ownership_test(AdminApi& api, const rules::Customer& customer);
 

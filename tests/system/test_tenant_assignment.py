@@ -1,0 +1,114 @@
+"""Which sessions a tenant sees of those that are not in the table when its assignment scans it."""
+
+import os
+import signal
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import pytest
+from customer_site import CustomerSite, describe_server
+from local_cluster import LocalCluster, pause_process, wait_until
+from packets import encapsulate
+from probe_network import ACK, SERVER, SERVER_PORT, SYN, Network, build_tcp_packet
+from test_sessions import HEADER
+
+SESSIONS_PATH = "servers/game/sessions"
+
+
+@pytest.fixture
+def site(tmp_path: Path) -> Iterator[CustomerSite]:
+    cluster = LocalCluster(tmp_path / "cluster", "--filters", 2)
+    site = CustomerSite(cluster)
+    try:
+        cluster.start_nodes(*site.nodes)
+        cluster.wait_until_ready()
+        site.put_servers(describe_game_server("red"))
+        yield site
+    finally:
+        cluster.stop_nodes(*cluster.processes)
+
+
+def describe_game_server(tenant: str) -> dict[str, Any]:
+    return {"name": "game", "tenant": tenant, "addresses": [{"address": SERVER, "services": [f"tcp/{SERVER_PORT}"]}]}
+
+
+def list_clients(site: CustomerSite, token: str = "") -> set[str]:
+    status, reply = site.send_request(SESSIONS_PATH, token, node="filter-2")
+    assert status in (200, 404), reply
+    return {session["client"] for session in reply.get("sessions", [])}
+
+
+def test_the_next_tenant_sees_no_player_who_joins_during_the_assignment(site: CustomerSite) -> None:
+    def mirror_handshakes(network: Network) -> None:
+        for port in range(2000, 2200):
+            for fields in ((SYN, 1000, 0, True), (SYN | ACK, 5000, 1001, False), (ACK, 1001, 5001, True)):
+                network.socket.sendto(encapsulate(build_tcp_packet(port, *fields)), network.tracker_addresses[0])
+            if is_finished.wait(0.005):
+                return
+
+    red_token, green_token = site.create_token("red"), site.create_token("green")
+    # These servers lengthen the interval between the scan and the activation.
+    others = [describe_server(f"other-{index}", "blue", 27015, f"2001:db8:5ea::1:{index:x}") for index in range(5000)]
+    body = {"put": [describe_game_server("green"), *others]}
+    is_finished = threading.Event()
+    red_clients: set[str] = set()
+    with Network(site.cluster) as network, ThreadPoolExecutor() as executor:
+        network.establish_session(40000)
+        red_clients |= list_clients(site, red_token)
+        # `assignment_time` is in whole seconds, so the listings must end within the second of the request.
+        time.sleep(1 - time.time() % 1)
+        deadline = int(time.time()) + 0.4
+        joins = executor.submit(mirror_handshakes, network)
+        edit = executor.submit(site.cluster.send_admin_request, "filter-1", "POST", "/v1/servers?confirm=1", body)
+        while (clients := list_clients(site, red_token)) and time.time() < deadline:
+            red_clients |= clients
+        is_finished.set()
+        joins.result()
+        assert edit.result()[0] == 200
+    assert red_clients and red_clients <= list_clients(site)
+    assert site.fetch_json("servers/game", green_token, node="filter-2")["tenant"] == "green"
+    assert not red_clients & list_clients(site, green_token)
+
+
+def test_an_assignment_at_an_outdated_node_hides_no_later_session(site: CustomerSite, tmp_path: Path) -> None:
+    pid = site.cluster.processes["filter-1"].pid
+    with ThreadPoolExecutor() as executor:
+        pause_process(pid)
+        try:
+            site.fetch_json("servers/game?confirm=1", method="DELETE", node="tracker-1")
+            edit = executor.submit(site.put_servers, describe_game_server("red"))
+            time.sleep(0.2)  # The request waits in the socket of filter-1.
+        finally:
+            os.kill(pid, signal.SIGCONT)
+        edit.result()
+    site.cluster.wait_until_ready()
+    # An imported session has no packet that a node could sample.
+    (tmp_path / "sessions.csv").write_text(f"{HEADER}tcp,203.0.113.9,1000,{SERVER},{SERVER_PORT},strong,long\n")
+    site.cluster.run("sessions", "import", tmp_path / "sessions.csv")
+    wait_until(lambda: list_clients(site))
+    assert list_clients(site, site.create_token("red")) == {"203.0.113.9:1000"}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an import gives sessions new values after the scan")
+def test_an_import_after_an_assignment_reveals_no_player_of_the_previous_tenant(
+    site: CustomerSite, tmp_path: Path
+) -> None:
+    cluster = site.cluster
+    with Network(cluster) as network:
+        network.establish_session(40000)
+    (cluster.directory / "rules.toml").write_text(cluster.run("rules", "show").stdout)
+    cluster.run("sessions", "export", tmp_path / "sessions.csv")
+    cluster.stop_nodes(*site.nodes)
+    cluster.restore()
+    site = CustomerSite(cluster)
+    cluster.start_nodes(*site.nodes)
+    cluster.wait_until_ready()
+    site.put_servers(describe_game_server("green"))
+    time.sleep(2)  # `assignment_time` is in whole seconds.
+    cluster.run("sessions", "import", tmp_path / "sessions.csv")
+    wait_until(lambda: list_clients(site))
+    assert list_clients(site, site.create_token("green")) == set()
