@@ -6,4 +6,4 @@
 
 **Fix.** The drop refunds the charge. Such a flood still counts towards the demand that selects the tighter budget.
 
-**Test.** `RepeatedFragmentFlood.WithALowTtlSpendsNoBudget`.
+**Test.** `FragmentsWithALowTtl.SpendNoBudget`.

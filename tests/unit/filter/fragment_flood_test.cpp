@@ -192,8 +192,8 @@ class RepeatedFragmentFlood : public testing::Test {
  protected:
   void send_flood(Duration duration) {
     for (int step = 0; step < duration / interval; ++step, ++number_, site.advance_time(interval)) {
-      PacketSpec flood = make_udp(make_spoofed_address(number_ % 400), 1024, make_wide_server(number_ % server_count));
-      flood.ttl = ttl;
+      const PacketSpec flood =
+          make_udp(make_spoofed_address(number_ % 400), 1024, make_wide_server(number_ % server_count));
       const std::vector<Bytes> fragments = build_fragments(flood, number_ / 400, 2, 64);
       site.send_fragment(fragments[0]);
       if (is_complete) site.send_fragment(fragments[1]);
@@ -223,7 +223,6 @@ class RepeatedFragmentFlood : public testing::Test {
   Duration interval = 25us;
   uint32_t server_count = 4;
   bool is_complete = false;
-  uint8_t ttl = PacketSpec{}.ttl;
 
  private:
   uint32_t number_ = 0;
@@ -237,13 +236,6 @@ TEST_F(RepeatedFragmentFlood, LeavesOtherServicesServersAndAllowedDatagrams) {
     EXPECT_EQ(count_delivered_datagrams(0, 30'000), 10);
     EXPECT_EQ(count_delivered_datagrams(100, kGamePort), 10);
   }
-}
-
-TEST_F(RepeatedFragmentFlood, WithALowTtlSpendsNoBudget) {
-  ttl = 1;
-  server_count = 1;
-  send_flood(1s);
-  EXPECT_EQ(count_delivered_datagrams(0, kGamePort), 10);
 }
 
 TEST_F(RepeatedFragmentFlood, IsRefusedOnlyUnderAnOverload) {
@@ -262,6 +254,17 @@ TEST_F(RepeatedFragmentFlood, OfCompleteDatagramsLeavesOtherServices) {
   send_flood(1s);
   const int delivered_count = count_delivered_datagrams(0, 27'016);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delivered_count, 10), "delivered_count");
+}
+
+TEST(FragmentsWithALowTtl, SpendNoBudget) {
+  constexpr uint32_t kLowTtlCount = 8000;
+  FragmentSite site(1, kWideRules);
+  for (uint32_t number = 0; number < kLowTtlCount + 100; ++number) {
+    PacketSpec spec = make_udp(make_spoofed_address(number), 1024, make_wide_server(0));
+    if (number < kLowTtlCount) spec.ttl = 1;
+    site.send_fragment(build_fragments(spec, 1, 2, 64)[1]);
+  }
+  EXPECT_EQ(site.counts[Reason::kUnrelatedFragment], kLowTtlCount);
 }
 
 TEST(CompleteDatagrams, NeedNoBudget) {
