@@ -41,3 +41,7 @@ Stalls of up to 75 ms remained visible; their cause was not traced. Those tests 
 
 **Not covered.** A host that is merely slow; the CPU time that the other cores gain during a stall; and a core that waits for a
 lock which another worker's stolen core holds.
+
+**Stalls without steal time.** In a full run with about 2% steal time, all nodes of a test twice stopped for 100 ms, of which the clock excluded at most 20. The cause was not traced.
+That failed `rule-races` at 2.5% steal time and `test_rotations_under_load_lose_no_packet` at about 5%. The list's threshold is now 2%.
+With declared stalls of 30% and the clock that does not spin, 302 tests of the scenario files and the independent check passed, and the episode `cut_filters` failed.

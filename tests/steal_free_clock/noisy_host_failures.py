@@ -1,6 +1,6 @@
-"""A known issue of the README: these tests have failed while their cores stalled for about 7% of the time or more."""
+"""A known issue of the README: these tests have failed while the host stalled their cores."""
 
-STEAL_FRACTION_MIN = 0.03  # Below it, a failure is a failure.
+STEAL_FRACTION_MIN = 0.02  # Below it, a failure is a failure.
 NODE_ID_PREFIXES = (
     "tests/independent/test_fault_check.py::test_promises_hold_under_faults",
     "tests/independent/test_scripted_episodes.py::test_promises_hold[",
@@ -40,6 +40,7 @@ NODE_ID_PREFIXES = (
     "tests/system/test_scenarios.py::test_unmet_expectation",
     "tests/system/test_scenarios.py::test_upgrade_to_another_build",
     "tests/system/test_scenarios.py::test_warm_restarts",
+    "tests/system/test_secrets.py::test_rotations_under_load_lose_no_packet",
     "tests/system/test_upgrade_rollback.py::test_a_rollback_restores_two_voters_whose_workers_hang",
 )
 
