@@ -45,3 +45,6 @@ lock which another worker's stolen core holds.
 **Stalls without steal time.** In a full run with about 2% steal time, all nodes of a test twice stopped for 100 ms, of which the clock excluded at most 20. The cause was not traced.
 That failed `rule-races` at 2.5% steal time and `test_rotations_under_load_lose_no_packet` at about 5%. The list's threshold is now 2%.
 With declared stalls of 30% and the clock that does not spin, 302 tests of the scenario files and the independent check passed, and the episode `cut_filters` failed.
+
+In the next run, two tests on different cores stopped for 95 ms at the same instant, at about 1% steal time. All three pauses ended 17 to 18 s after a full minute, so the host probably
+pauses the whole machine on a timer. The clock cannot prove that. A listed test may now also fail, at any steal time, by a withdrawal or a late session without loss.

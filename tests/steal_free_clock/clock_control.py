@@ -66,10 +66,10 @@ class ClockPlugin:
     def pytest_runtest_call(self, item: pytest.Item) -> Generator[None, Any, None]:
         """Expects a `kernel_clock` test to fail after a stall, and those of noisy_host_failures.py after many."""
         if item.get_closest_marker("kernel_clock") is None:
-            has_failed = (yield).excinfo is not None
+            exception_info = (yield).excinfo
             core_seconds = (read_kernel_seconds() - self.start_kernel_seconds) * len(os.sched_getaffinity(0))
             steal_fraction = (read_steal_seconds() - self.start_steal_seconds) / core_seconds
-            if has_failed and is_expected_failure(item.nodeid, steal_fraction):
+            if exception_info and is_expected_failure(item.nodeid, steal_fraction, str(exception_info[1])):
                 item.add_marker(pytest.mark.xfail(reason=f"the host took {steal_fraction:.0%} of the cores"))
             return
         with StealMonitor() as monitor:
