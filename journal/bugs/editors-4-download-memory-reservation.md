@@ -1,11 +1,11 @@
-# editors-4: a silent publisher delays other list updates (open)
+# editors-4: a silent publisher delayed other list updates
 
 **Found by:** a model tester.
 
-**Symptom:** While one `update-list` waits for its publisher, another one waits for up to 20 s. With f719d86 it took 0.1 s.
+**Symptom:** While one `update-list` waited for its publisher, another one waited for up to 20 s. With f719d86 it took 0.1 s.
 
-**Cause:** A download reserves 256 of the 384 MiB of the request budget before its first byte (read, not confirmed).
+**Cause:** A download reserved 256 of the 384 MiB of the request budget before its request.
 
-**Fix:** None yet. The reservation should grow with the reply, without a deadlock between two growing downloads.
+**Fix:** It reserves them at the first byte of the body. A publisher that stalls within the body still delays other commands' downloads.
 
-**Test:** None: it needs a running node.
+**Test:** `test_a_silent_publisher_delays_no_other_update`.

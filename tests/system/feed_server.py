@@ -14,14 +14,18 @@ class FeedServer(http.server.ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), FeedHandler)
         self.url = f"http://127.0.0.1:{self.server_port}/list?key=secret-key"
         self.status, self.body = 200, ""
+        self.headers: dict[str, str] = {}
+        self.on_request = lambda: None
 
 
 class FeedHandler(http.server.BaseHTTPRequestHandler):
     def do_GET(self) -> None:  # noqa: N802
+        self.server.on_request()
         is_redirected = self.path != "/current"
         body = b"" if is_redirected else gzip.compress(self.server.body.encode(), compresslevel=1)
         self.send_response(302 if is_redirected else self.server.status)
-        for name, value in {"Location": "/current", "Content-Encoding": "gzip", "Content-Length": len(body)}.items():
+        headers = {"Location": "/current", "Content-Encoding": "gzip", "Content-Length": len(body)}
+        for name, value in (headers if is_redirected else headers | self.server.headers).items():
             self.send_header(name, value)
         self.end_headers()
         self.wfile.write(body)

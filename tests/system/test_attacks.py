@@ -143,6 +143,18 @@ def test_the_page_shows_the_largest_attacks_and_says_when_they_are_not_measured(
         assert read_table(browser, "attacks")[0][1:4] == ["not measured", "–", "–"]
 
 
+def test_a_drained_filter_is_no_witness_of_an_attacks_end(cluster: LocalCluster, browser) -> None:
+    def wait_for_summary(expected_text: str) -> None:
+        wait_until(lambda: expected_text in browser.find_element("id", "attack-summary").text)
+
+    browser.get(cluster.get_monitor_url("tracker-1"))
+    cluster.run("bypass", "on", "--name", "filter-2")
+    wait_for_summary("omit the packets that pass in bypass at filter-2")
+    cluster.run("drain", "--name", "filter-1")
+    wait_for_summary("Not measured: every filter is in bypass or drained.")
+    assert cluster.send_admin_request("filter-1", "GET", "/v1/filter/traffic")[0] == 503
+
+
 def test_an_attack_and_its_webhook_outlast_the_collector_and_a_restart(cluster: LocalCluster) -> None:
     with serve_webhook(cluster) as webhook:
         webhook.status = 503

@@ -3,6 +3,8 @@
 import json
 import os
 import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from feed_server import run_feed_server
@@ -69,6 +71,26 @@ def test_a_failed_empty_or_drastic_update_keeps_the_list_and_warns(cluster, feed
     cluster.run("rules", "update-list", "feed", expected_exit_code=1)
     cluster.run("rules", "update-list", "feed", "--confirm")
     wait_until(lambda: get_feed_state(cluster).items() >= {"prefix_count": 10, "error": None}.items())
+
+
+def test_a_retry_follows_retry_after(cluster, feed):
+    push_feed(cluster, f'url = "{feed.url}"\nrefresh = "1s"')
+    feed.headers, feed.status = {"Retry-After": "7200"}, 429
+    wait_until(lambda: get_feed_state(cluster).get("error"))
+    assert 7000 < get_feed_state(cluster)["next_update_seconds"] <= 7200
+
+
+def test_a_silent_publisher_delays_no_other_update(cluster, feed):
+    has_request, may_reply = threading.Event(), threading.Event()
+    with run_feed_server() as other, ThreadPoolExecutor() as executor:
+        other.body = "192.0.2.9\n"
+        push_feed(cluster, f'url = "{feed.url}"', extra_rules=f'[lists.other]\nurl = "{other.url}"\n')
+        other.on_request = lambda: (has_request.set(), may_reply.wait(30))
+        silent_update = executor.submit(cluster.run, "rules", "update-list", "other")
+        assert has_request.wait(10)
+        cluster.run("rules", "update-list", "feed")
+        may_reply.set()
+        silent_update.result()  # It has timed out if the other update has waited for it.
 
 
 def test_a_push_that_allows_the_drastic_update_applies_it(cluster, feed):

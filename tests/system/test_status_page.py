@@ -16,6 +16,10 @@ from test_scenarios import QUIET_SCENARIO, run_lab
 
 DESKTOP_WIDTH, PHONE_WIDTH = 1280, 360
 HOSTILE_TEXT = '<img src=x onerror="document.title=1"><b>&amp;'
+ATTACK_FIGURES = (
+    *("packets", "packets_per_second", "stopped_packets", "stopped_per_second"),
+    *("duration_seconds", "peak_packets_per_second", "peak_bits_per_second"),
+)
 
 
 def read_table(browser, table_id: str) -> list[list[str]]:
@@ -143,9 +147,63 @@ def test_hostile_names_stay_text(cluster, browser):
     node["counters"]["dropped"] = {HOSTILE_TEXT: 5}
     problem = {"level": HOSTILE_TEXT, "text": HOSTILE_TEXT}
     site = {"nodes": [node], "protection": {"level": "warning", "summary": HOSTILE_TEXT, "problems": [problem] * 2}}
-    source = f"window.fetch = async () => Response.json({json.dumps(site)});"
-    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": source})
-    browser.get(cluster.get_monitor_url("tracker-1"))
+    open_page_with_reply(cluster, browser, site)
     assert wait_until(lambda: read_table(browser, "nodes"))[0].count(HOSTILE_TEXT) == 4
     assert read_table(browser, "drops")[0][0] == HOSTILE_TEXT
     assert not browser.find_elements("css selector", "img, b")
+
+
+def open_page_with_reply(cluster, browser, site: dict) -> None:
+    source = f"window.site = {json.dumps(site)}; window.fetch = async () => Response.json(window.site);"
+    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": source})
+    browser.get(cluster.get_monitor_url("tracker-1"))
+    wait_until(lambda: read_table(browser, "nodes"))
+
+
+def describe_site(cluster) -> dict:
+    """Returns a reply of /v1/site with a long reason and an attack on the longest IPv6 address."""
+    attack = dict.fromkeys(ATTACK_FIGURES, 123_456_789) | {
+        "target": "[2001:0db8:aaaa:bbbb:cccc:dddd:eeee:ffff] udp/27015",
+        "server_name": "a-server-with-a-long-name",
+        "is_active": True,
+        "start": "2027-01-08T08:35:30Z",
+        "vectors": [{"name": "udp_flood"}, {"name": "ntp_reflection"}],
+        "joins": {"new_sessions": 12_345, "strong_sessions": 1234},
+    }
+    reason = "the node has heard no primary, and the trackers have no quorum"
+    return {
+        "nodes": [node | {"reason": reason, "has_quorum": False} for node in cluster.get_nodes().values()],
+        "protection": {"level": "warning", "summary": "", "problems": []},
+        "attacks": [attack],
+        "active_attack_count": 1,
+    }
+
+
+def test_every_column_and_address_fits_at_every_width(cluster, browser):
+    script = """const getBoxes = name => [...document.querySelectorAll(name)].map(e => e.getBoundingClientRect());
+        const range = new Range(), text = document.querySelector('.address').firstChild;
+        range.setStart(text, 0);
+        range.setEnd(text, text.data.indexOf(' '));
+        return [Math.max(...getBoxes('td, .address').map(box => box.right)),
+                Math.min(...getBoxes('#nodes td:last-child').map(box => box.width)), range.getClientRects().length]"""
+    open_page_with_reply(cluster, browser, describe_site(cluster))
+    for width in (PHONE_WIDTH, 768, 1024, DESKTOP_WIDTH, 1920):
+        set_screen_width(browser, width)
+        wait_until(lambda width=width: browser.execute_script(script)[0] <= width, 5)
+        _, notes_width, address_line_count = browser.execute_script(script)
+        assert notes_width >= 150 and address_line_count == 1, width
+
+
+def test_a_refresh_keeps_a_selected_address_and_omits_no_filter_from_a_rate(cluster, browser):
+    site = describe_site(cluster)
+    open_page_with_reply(cluster, browser, site)
+    browser.execute_script("getSelection().selectAllChildren(document.querySelector('.address'))")
+    # One filter has a second status, and the other one has restarted.
+    browser.execute_script("""site.nodes.at(-2).uptime_seconds += 1; site.nodes.at(-1).pid += 1;
+        site.attacks[0].duration_seconds = 7; window.fetch = async () => {
+            window.fetch = () => new Promise(() => {});
+            return Response.json(site);
+        };""")
+    wait_until(lambda: "7 s" in read_table(browser, "attacks")[0])
+    assert browser.execute_script("return getSelection().toString()") == site["attacks"][0]["target"]
+    assert read_table(browser, "packets")[0][1] == "–"

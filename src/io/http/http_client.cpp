@@ -13,6 +13,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr size_t kErrorBodySizeMax = size_t{1} << 20;
+/// libcurl 7.88 sets no timer for the change from a silent address to the next one.
+constexpr std::chrono::milliseconds kPollIntervalMax{500};
 
 CURLcode ignore_certificate_dates(CURL* /*handle*/, void* tls_context, void* /*argument*/) {
   X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(static_cast<SSL_CTX*>(tls_context)), X509_V_FLAG_NO_CHECK_TIME);
@@ -120,7 +122,8 @@ class Transfer {
       const auto remaining = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
       if (remaining.count() <= 0) throw Error("the request timed out after {} ms", call_.idle_timeout.count());
       if (call_.stop_token.stop_requested()) throw Error("the request was cancelled");
-      curl_multi_poll(multi_.get(), nullptr, 0, static_cast<int>(remaining.count()), nullptr);
+      curl_multi_poll(multi_.get(), nullptr, 0, static_cast<int>(std::min(remaining, kPollIntervalMax).count()),
+                      nullptr);
     }
   }
 

@@ -14,7 +14,8 @@ namespace {
 using nlohmann::json;
 using Format = Webhook::Format;
 
-constexpr std::chrono::seconds kCallTimeout{5};
+/// Leaves time for a second name server, which the resolver asks after 5 s, and for a second address.
+constexpr std::chrono::seconds kCallTimeout{15};
 constexpr std::array<EnumName<Format>, 4> kFormatNames{{{"seawall", Format::kSeawall},
                                                         {"discord", Format::kDiscord},
                                                         {"slack", Format::kSlack},
@@ -57,7 +58,7 @@ void Webhook::post_notification(const json& notification, const std::stop_token&
                                           .headers = {"Content-Type: application/json"},
                                           .body = body,
                                           .idle_timeout = kCallTimeout,
-                                          .total_timeout = 3 * kCallTimeout,
+                                          .total_timeout = kCallTimeout,
                                           .stop_token = stop_token,
                                           .may_use_proxy = true});
   if (reply.status / 100 == 2) return;

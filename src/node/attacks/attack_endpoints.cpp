@@ -111,23 +111,34 @@ void send_attack(AdminApi& api, const HttpRequest& request, HttpResponse& respon
   response.send_json(attack);
 }
 
+bool is_draining(AdminApi& api) {
+  bool result = false;
+  api.run_on_replica([&](replication::Replica& replica, Instant now) { result = replica.get_status(now).is_draining; });
+  return result;
+}
+
 }  // namespace
 
 void add_traffic_endpoint(AdminApi& api, std::vector<const attacks::TrafficSampler*> samplers) {
-  api.add_route(
-      "GET", kTrafficReportPath, Scope::kPacketsRead,
-      [&api, samplers = std::move(samplers), rule_window = std::make_shared<attacks::RuleWindow>()](
-          const HttpRequest& /*request*/, HttpResponse& response) {
-        // An empty report would say that the attacks have ended.
-        if (api.get_context().is_bypassed()) throw HttpError(kHttpUnavailable, "a bypassed filter measures nothing");
-        std::vector<attacks::SampleWindow> windows;
-        windows.reserve(samplers.size());
-        const Instant now = read_clock();
-        for (const auto* sampler : samplers) windows.push_back(sampler->read_window(now));
-        const auto rules = api.get_context().get_rules();
-        if (!rules) return response.send_json(attacks::TrafficReport{});
-        response.send_json(build_traffic_report(windows, *rules, rule_window->update_rules(rules, now).get()));
-      });
+  api.add_route("GET", kTrafficReportPath, Scope::kPacketsRead,
+                [&api, samplers = std::move(samplers), rule_window = std::make_shared<attacks::RuleWindow>()](
+                    const HttpRequest& /*request*/, HttpResponse& response) {
+                  // An empty report would say that the attacks have ended.
+                  if (api.get_context().is_bypassed())
+                    throw HttpError(kHttpUnavailable, "a bypassed filter measures nothing");
+                  std::vector<attacks::SampleWindow> windows;
+                  windows.reserve(samplers.size());
+                  const Instant now = read_clock();
+                  for (const auto* sampler : samplers) windows.push_back(sampler->read_window(now));
+                  const auto rules = api.get_context().get_rules();
+                  if (!rules) return response.send_json(attacks::TrafficReport{});
+                  const auto report =
+                      build_traffic_report(windows, *rules, rule_window->update_rules(rules, now).get());
+                  if (report.prefixes.empty() && is_draining(api)) {
+                    throw HttpError(kHttpUnavailable, "a drained filter measures nothing");
+                  }
+                  response.send_json(report);
+                });
 }
 
 void add_attack_endpoints(AdminApi& api) {

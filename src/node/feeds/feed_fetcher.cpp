@@ -1,6 +1,6 @@
 #include "node/feeds/feed_fetcher.h"
 
-#include "io/http/http_client.h"
+#include "io/http/http_message.h"
 #include "node/feeds/geo_database.h"
 #include "rules/changes/feed_changes.h"
 #include "rules/formats/codec.h"
@@ -12,39 +12,44 @@ namespace {
 constexpr const char* kDefaultCountryDatabase = "/var/lib/GeoIP/GeoLite2-Country.mmdb";
 constexpr const char* kDefaultAsnDatabase = "/var/lib/GeoIP/GeoLite2-ASN.mmdb";
 
-std::vector<Prefix> download_prefixes(HttpCall call) {
+std::vector<Prefix> download_prefixes(const std::string& url, const FetchOptions& options) {
   std::string body;
+  HttpCall call{
+      .url = url, .idle_timeout = options.timeout, .total_timeout = options.timeout, .stop_token = options.stop_token};
   call.may_use_proxy = call.is_download = true;
   call.consume_body = [&](std::string_view part) {
     if (body.size() + part.size() > kTextFileBytesMax) throw Error("the reply exceeds {} MiB", kTextFileBytesMax >> 20);
+    if (body.empty()) options.reserve_memory();
     body += part;
   };
-  if (const unsigned status = send_http_call(call).status; status != 200) throw Error("HTTP status {}", status);
+  const HttpReply reply = send_http_call(call);
+  options.record_reply(reply);
+  if (reply.status != 200) throw Error("HTTP status {}", reply.status);
   if (trim_spaces(body).empty()) throw Error("the reply is empty");
   return rules::parse_prefix_list(normalize_text(body, "reply"), "reply");
 }
 
 }  // namespace
 
-std::vector<Prefix> fetch_feed(const std::string& name, const rules::Feed& feed, bool is_confirmed,
-                               std::chrono::milliseconds timeout, const std::stop_token& stop_token) {
+std::vector<Prefix> fetch_feed(const std::string& name, const rules::Feed& feed, const FetchOptions& options) {
   const rules::FeedSource& source = feed.source;
   std::vector<Prefix> prefixes;
   const auto add_part = [&](const std::string& part_name, const auto& list_prefixes) {
     try {
       const std::vector<Prefix> part = list_prefixes();
-      if (part.empty() && !is_confirmed && feed.max_change_percent < 100) throw Error("the result is empty");
+      if (part.empty() && !options.is_confirmed && feed.max_change_percent < 100) throw Error("the result is empty");
       prefixes.insert(prefixes.end(), part.begin(), part.end());
+    } catch (const HttpError&) {
+      throw;  // From `reserve_memory`.
     } catch (const Error& error) {
       throw Error("cannot fetch {} of the list {}: {}", part_name, name, error.what());
     }
   };
   for (size_t index = 0; index < source.urls.size(); ++index) {
-    add_part(source.urls.size() == 1 ? "the url" : fmt::format("url {}", index + 1), [&] {
-      return download_prefixes(
-          {.url = source.urls[index], .idle_timeout = timeout, .total_timeout = timeout, .stop_token = stop_token});
-    });
+    add_part(source.urls.size() == 1 ? "the url" : fmt::format("url {}", index + 1),
+             [&] { return download_prefixes(source.urls[index], options); });
   }
+  if (!source.countries.empty() || !source.asns.empty()) options.reserve_memory();
   const auto get_path = [&](const char* fallback) { return source.database.empty() ? fallback : source.database; };
   if (!source.countries.empty())
     add_part("the countries",
@@ -66,8 +71,7 @@ void fetch_new_feeds(const rules::Spec* active, rules::Push& push, bool is_confi
       feed.source = active->feeds.at(name).source;  // The order of its URLs is no change.
       if (!push.is_rollback) prefixes.clear();      // The primary keeps its own, or refuses the push if it has none.
     } else if (prefixes.empty() || (active != nullptr && !push.is_rollback)) {
-      reserve_memory();
-      prefixes = fetch_feed(name, feed, is_confirmed, kCommandFetchTimeout);
+      prefixes = fetch_feed(name, feed, {.is_confirmed = is_confirmed, .reserve_memory = reserve_memory});
     }
   }
   push.encoded_spec = rules::encode(spec);

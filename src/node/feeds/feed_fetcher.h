@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "io/http/http_client.h"
 #include "rules/changes/change_request.h"
 
 namespace seawall {
@@ -17,14 +18,23 @@ inline constexpr std::chrono::seconds kCommandFetchTimeout{20};
 /// The peak memory of one download: the reply, and its normalized copy.
 inline constexpr size_t kFetchBytesMax = 2 * kTextFileBytesMax;
 
+struct FetchOptions {
+  bool is_confirmed = false;
+  std::chrono::milliseconds timeout = kCommandFetchTimeout;  ///< Of each URL.
+  std::stop_token stop_token;
+  /// Runs before a reply's body or a database is stored, so a silent publisher holds no memory.
+  std::function<void()> reserve_memory = [] {};
+  /// Gets each publisher's status and Retry-After.
+  std::function<void(const HttpReply&)> record_reply = [](const HttpReply& /*reply*/) {};
+};
+
 /// Returns the sorted prefixes of the feed `name`. Throws an Error if a part fails, if all have no prefix, or if one
 /// has none unless `is_confirmed` or the feed allows any change. The text omits the path and the credentials of a URL.
-std::vector<Prefix> fetch_feed(const std::string& name, const rules::Feed& feed, bool is_confirmed,
-                               std::chrono::milliseconds timeout, const std::stop_token& stop_token = {});
+std::vector<Prefix> fetch_feed(const std::string& name, const rules::Feed& feed, const FetchOptions& options);
 
 /// Fetches the feeds of `push` whose source `active` lacks. A rollback, and the first push of a cluster, whose `active`
-/// is null, may come when a source is down, so they keep the prefixes that they have. `reserve_memory` runs before each
-/// download.
+/// is null, may come when a source is down, so they keep the prefixes that they have. `reserve_memory` is as in
+/// FetchOptions.
 void fetch_new_feeds(const rules::Spec* active, rules::Push& push, bool is_confirmed,
                      const std::function<void()>& reserve_memory);
 

@@ -21,7 +21,6 @@ constexpr auto kRefreshFetchTimeout = 120s;
 /// A new primary does not know the time of the last attempt. It waits this long, so that a series of failovers, as in
 /// an upgrade, does not exceed the rate that a publisher allows.
 constexpr auto kTakeoverDelay = 60s;
-constexpr auto kRetryDelay = 300s;
 
 Instant get_due_time(const rules::Feed& feed, std::chrono::seconds delay_max = std::chrono::seconds::max()) {
   return read_clock() + std::min(std::chrono::seconds(feed.refresh_seconds), delay_max);
@@ -107,8 +106,13 @@ rules::ChangeResult FeedUpdater::update_feed(const std::string& name, rules::Cha
       .name = name, .source = feed.source, .expected_hash = rules::hash_feed_prefixes(spec->lists.at(name))};
   spec.reset();  // The next activation frees it.
   const Instant start_time = read_clock();
-  update.prefixes = fetch_feed(name, feed, request.is_confirmed,
-                               response != nullptr ? kCommandFetchTimeout : kRefreshFetchTimeout, stop_token);
+  const auto reserve_memory = [&] { memory.reserve_bytes(estimate_rule_set_bytes(api_) + kFetchBytesMax); };
+  update.prefixes = fetch_feed(name, feed,
+                               {.is_confirmed = request.is_confirmed,
+                                .timeout = response != nullptr ? kCommandFetchTimeout : kRefreshFetchTimeout,
+                                .stop_token = stop_token,
+                                .reserve_memory = reserve_memory,
+                                .record_reply = std::bind_front(&FeedUpdater::record_reply, this, name)});
   spec = get_spec();
   rules::ChangeResult result{.version = spec->version};
   const auto list = spec->lists.find(name);
@@ -133,13 +137,26 @@ bool FeedUpdater::has_later_success(const std::string& name, Instant time) const
   return entry != schedules_.end() && entry->second.success_time > time;
 }
 
+void FeedUpdater::record_reply(const std::string& name, const HttpReply& reply) {
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = schedules_.find(name); entry != schedules_.end()) {
+    entry->second.backoff.record_reply(reply, read_clock());
+  }
+}
+
 void FeedUpdater::record_attempt(const std::string& name, const std::string& error) {
   const std::lock_guard lock(mutex_);
   const auto entry = schedules_.find(name);
   if (entry == schedules_.end()) return;
   Schedule& schedule = entry->second;
-  schedule.due_time = error.empty() ? get_due_time(schedule.feed) : get_due_time(schedule.feed, kRetryDelay);
-  if (error.empty()) schedule.success_time = read_clock();
+  if (error.empty()) {
+    schedule.due_time = get_due_time(schedule.feed);
+    schedule.success_time = read_clock();
+    schedule.backoff = {};
+  } else {
+    schedule.due_time =
+        schedule.backoff.schedule_retry(std::chrono::seconds(schedule.feed.refresh_seconds), read_clock());
+  }
   if (std::exchange(schedule.error, error) != error && !error.empty())
     spdlog::warn("the list {} keeps its prefixes; see `seawall rules lists`: {}", name, error);
 }
@@ -167,7 +184,6 @@ void FeedUpdater::send_lists(const HttpRequest& request, HttpResponse& response)
 void FeedUpdater::handle_update(const HttpRequest& request, HttpResponse& response) {
   request.refuse_unknown_parameters({"name", "author", "confirm", "request_id"});  // A repetition changes nothing.
   wait_for_current_rules(api_);
-  request.memory->reserve_bytes(estimate_rule_set_bytes(api_) + kFetchBytesMax);
   const rules::ChangeResult result =
       update_feed(request.get_parameter("name"),
                   {.author = read_author(request), .is_confirmed = request.get_integer("confirm", 0) != 0},

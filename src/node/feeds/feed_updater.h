@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "node/admin/rule_changer.h"
+#include "node/feeds/feed_backoff.h"
 #include "node/workers/packet_plane.h"
 
 namespace seawall {
@@ -31,6 +32,7 @@ class FeedUpdater {
     Instant due_time;
     std::string error;  ///< Of the last attempt.
     Instant success_time;
+    FeedBackoff backoff;
   };
 
   void refresh_due_feed(const std::stop_token& stop_token);
@@ -40,6 +42,7 @@ class FeedUpdater {
   rules::ChangeResult update_feed(const std::string& name, rules::ChangeRequest request, MemoryReservation& memory,
                                   HttpResponse* response, const std::stop_token& stop_token);
   bool has_later_success(const std::string& name, Instant time) const;
+  void record_reply(const std::string& name, const HttpReply& reply);
   void record_attempt(const std::string& name, const std::string& error);
   void send_lists(const HttpRequest& request, HttpResponse& response);
   void handle_update(const HttpRequest& request, HttpResponse& response);

@@ -44,23 +44,34 @@ class GeoDatabase {
     const bool has_ipv6 = database_.metadata.ip_version == 6;
     std::vector<Prefix> networks;
     absl::flat_hash_map<uint32_t, bool> selections_by_offset;
+    // A writer may share equal subtrees. One without a selected record is traversed only once.
+    std::vector<bool> is_unselected(database_.metadata.node_count);
+    uint64_t selected_count = 0;
     std::vector<Branch> pending{{.prefix = {has_ipv6 ? Address{} : Address::from_ipv4(0), 0}}};
-    // Only the IPv4 subtree has aliases, so a valid tree has no more branches than this.
-    for (uint64_t branch_budget = 2 * uint64_t{database_.metadata.node_count} + 1; !pending.empty(); --branch_budget) {
+    while (!pending.empty()) {
       Branch branch = pending.back();
       pending.pop_back();
-      if (branch_budget == 0) require_success(MMDB_CORRUPT_SEARCH_TREE_ERROR);
+      if (branch.initial_selected_count) {
+        is_unselected.at(branch.node_index) = *branch.initial_selected_count == selected_count;
+        continue;
+      }
       if (branch.prefix == Prefix{{}, 96}) {
         branch.prefix = {Address::from_ipv4(0), 0};
       } else if (has_ipv6 && is_ipv4_alias(branch)) {
         continue;
       }
       if (branch.type == MMDB_RECORD_TYPE_SEARCH_NODE) {
+        if (branch.node_index < is_unselected.size() && is_unselected[branch.node_index]) continue;
+        pending.emplace_back(branch).initial_selected_count = selected_count;
         add_children(branch, pending);
       } else if (branch.type == MMDB_RECORD_TYPE_DATA) {
         const auto [selection, is_new] = selections_by_offset.try_emplace(branch.entry.offset);
         if (is_new) selection->second = is_selected(branch.entry);
-        if (selection->second) add_network(branch.prefix, networks);
+        if (!selection->second) continue;
+        if (++selected_count > uint64_t{database_.metadata.node_count} + rules::kPrefixCountMax) {
+          throw Error("{} has over {} selected networks", path_.string(), rules::kPrefixCountMax);
+        }
+        add_network(branch.prefix, networks);
       } else if (branch.type != MMDB_RECORD_TYPE_EMPTY) {
         require_success(MMDB_CORRUPT_SEARCH_TREE_ERROR);
       }
@@ -74,6 +85,8 @@ class GeoDatabase {
     uint8_t type = MMDB_RECORD_TYPE_SEARCH_NODE;
     uint64_t node_index = 0;
     MMDB_entry_s entry{};
+    /// Set in the copy that is taken after the branch's subtree.
+    std::optional<uint64_t> initial_selected_count{};
   };
 
   void require_success(int status) const {
@@ -134,7 +147,8 @@ std::vector<Prefix> list_asn_networks(const std::filesystem::path& path, std::sp
   std::set<std::string> names;
   for (const uint32_t asn : asns) names.insert(fmt::format("AS{}", asn));
   return GeoDatabase(path).list_networks([&](const MMDB_entry_s& entry) {
-    return names.contains(find_field(entry, {{"autonomous_system_number"}, {"asn"}}));
+    return names.contains(
+        find_field(entry, {{"autonomous_system_number"}, {"traits", "autonomous_system_number"}, {"asn"}}));
   });
 }
 

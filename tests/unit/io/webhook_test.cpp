@@ -18,7 +18,8 @@ namespace asio = boost::asio;
 using testing::HasSubstr;
 
 /// Posts to a local server that sends `reply`, and returns the request.
-std::string post_to_local_server(const std::string& reply, std::string_view userinfo = "") {
+std::string post_to_local_server(const std::string& reply, std::string_view userinfo = "",
+                                 std::chrono::seconds reply_delay = {}) {
   asio::io_context context;
   auto acceptor = open_acceptor(context, parse_endpoint("127.0.0.1:0"));
   const std::string url = fmt::format("http://{}127.0.0.1:{}/", userinfo, acceptor.local_endpoint().port());
@@ -26,6 +27,7 @@ std::string post_to_local_server(const std::string& reply, std::string_view user
     auto socket = acceptor.accept();
     std::string text;
     asio::read_until(socket, asio::dynamic_buffer(text), "{}");
+    std::this_thread::sleep_for(reply_delay);
     asio::write(socket, asio::buffer(reply));
     return text;
   });
@@ -38,6 +40,10 @@ TEST(Webhook, UsesTheFinalStatusAfterInterimResponses) {
   EXPECT_NO_THROW(post_to_local_server(interim + "HTTP/1.1 204 No Content\r\n\r\n"));
   EXPECT_THAT([&] { post_to_local_server(interim + "HTTP/1.1 500 Error\r\nContent-Length: 0\r\n\r\n"); },
               testing::ThrowsMessage<Error>(HasSubstr("status 500")));
+}
+
+TEST(Webhook, OutlastsTheResolversTimeoutOf5Seconds) {
+  EXPECT_NO_THROW(post_to_local_server("HTTP/1.1 204 No Content\r\n\r\n", "", std::chrono::seconds(6)));
 }
 
 TEST(Webhook, AnnouncesThatItClosesTheConnection) {

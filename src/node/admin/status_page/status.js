@@ -25,6 +25,13 @@ function updateChildren(parent, children) {
 const formatCount = (value) => value == null ? null : Math.round(value).toLocaleString("en-US");
 const sumValues = (items, getValue) => items.reduce((sum, item) => sum + (getValue(item) ?? 0), 0);
 
+/** Shows each row of a wide table as a card if its columns do not fit. */
+function selectLayout(table) {
+  if (!table.classList.contains("wide")) return;
+  table.classList.remove("cards");
+  table.classList.toggle("cards", table.offsetWidth > table.parentElement.clientWidth);
+}
+
 /** `columns` are [title, getText, getClass]; a string in place of getClass also applies to the heading.
  * getText may return an array of texts and elements. */
 function renderTable(id, columns, items) {
@@ -42,11 +49,12 @@ function renderTable(id, columns, items) {
     return cell;
   };
   const table = document.getElementById(id);
-  table.parentElement.hidden = items.length === 0;
+  table.hidden = table.parentElement.hidden = items.length === 0;
   updateChildren(table, [
     createRow(columns.map(([title, , style]) => createElement("th", title, getClass(style)))),
     ...items.map((item) => createRow(columns.map((column) => createCell(column, item)))),
   ]);
+  selectLayout(table);
 }
 
 /** Returns the increase per second of a counter since the previous status of the same process, or null. */
@@ -59,12 +67,12 @@ function computeRate(node, getCounter) {
 /** The last status of each filter process that this page has seen, so that no total falls when a filter ends. */
 const filterProcesses = new Map();
 
-/** Returns the rate of a counter over `filters`, which is null until one has a second status, and its total. */
+/** Returns the rate of a counter over `filters`, which is null until each has a second status, and its total. */
 function sumCounter(label, filters, getCounter) {
   const rates = filters.map((node) => computeRate(node, getCounter));
   return {
     label,
-    rate: rates.every((rate) => rate === null) ? null : sumValues(rates, (rate) => rate),
+    rate: rates.length === 0 || rates.includes(null) ? null : sumValues(rates, (rate) => rate),
     total: sumValues([...filterProcesses.values()], (node) => getCounter(node.counters)),
   };
 }
@@ -148,16 +156,19 @@ function renderNodes(nodes) {
      "number"],
     ["Table version", (node) => node.table_version],
     ["Build", (node) => node.build],
-    ["Notes", formatNotes, "text"],
+    ["Notes", formatNotes, "notes"],
   ], nodes);
 }
 
 function summarizeAttacks(attacks, activeCount, filters) {
   if (!attacks) return "Not measured: no voting tracker answers.";
-  if (filters.every((node) => node.is_bypassed)) {
-    return `Not measured: ${filters.length > 0 ? "every filter is in bypass" : "no filter answers"}.`;
+  if (filters.length === 0) return "Not measured: no filter answers.";
+  if (filters.every((node) => node.is_bypassed || node.is_draining)) {
+    return `Not measured: every filter is in bypass${filters.some((node) => node.is_draining) ? " or drained" : ""}.`;
   }
-  return activeCount > attacks.length ? `${activeCount} active; these are the largest.` : `${activeCount} active.`;
+  const bypassedNames = filters.filter((node) => node.is_bypassed).map((node) => node.name).join(", ");
+  return `${activeCount} active${activeCount > attacks.length ? "; these are the largest" : ""}.` +
+      (bypassedNames && ` The figures omit the packets that pass in bypass at ${bypassedNames}.`);
 }
 
 function renderAttacks(attacks, activeCount, filters) {
@@ -184,8 +195,7 @@ function renderAttacks(attacks, activeCount, filters) {
   ], attacks ?? []);
   const line = document.getElementById("attack-summary");
   updateChildren(line, [new Text(summary)]);
-  if (!isMeasured) line.parentElement.hidden = false;
-  document.getElementById("attacks").hidden = !attacks?.length;
+  if (!isMeasured || filters.some((node) => node.is_bypassed)) line.parentElement.hidden = false;
 }
 
 function renderDrops(filters, descriptions = {}) {
@@ -228,4 +238,5 @@ async function refreshPage(previousNodes) {
   setTimeout(refreshPage, REFRESH_INTERVAL_MS, previousNodes);
 }
 
+addEventListener("resize", () => document.querySelectorAll("table").forEach(selectLayout));
 refreshPage([]);
