@@ -14,6 +14,7 @@ constexpr size_t kBusyEntryCountMin = 256;
 
 Observer::Observer(Core& core)
     : table_(core.table),
+      environment_(core.environment),
       counters_(core.counters),
       clock_(core.clock),
       store_(core.store),
@@ -58,10 +59,11 @@ void Observer::collect_refreshes(Instant ready_since) {
   const bool has_extra_sessions = resubmission_time_ != kNever && flush_point <= resubmission_time_;
   if (std::exchange(local_.summary.has_extra_sessions, has_extra_sessions) != has_extra_sessions)
     outbox_.request_poll();
+  force_missing_hold();
   ObserverReport& report = local_.report;
   report.was_ready_throughout = ready_since < tick_time_ - kRouterReactionTime;
   if (!report.progress && clock_.poll_timer(progress_due, {}) && flush_point >= progress_due) {
-    if (must_await_tracker()) {
+    if (missing_hold_tick_ || find_awaited_trackers().any()) {
       ++report.flush_count;
     } else {
       report.progress = tick_;
@@ -74,12 +76,40 @@ void Observer::collect_refreshes(Instant ready_since) {
   }
 }
 
-bool Observer::must_await_tracker() const {
-  if (!has_earlier_release(peers_, view_.find_primary())) return false;
-  const NodeSet trackers = find_trackers_without_failover(peers_, local_.routing);
-  return std::ranges::any_of(peers_.get_roster().nodes, [&](const RosterEntry& node) {
-    return trackers.test(node.id) && store_.get_state().members.at(node.id).incarnation == 0;
-  });
+NodeSet Observer::find_awaited_trackers() const {
+  if (!has_earlier_release(peers_, view_.find_primary())) return {};
+  NodeSet trackers = find_trackers_without_failover(peers_, local_.routing);
+  for (const RosterEntry& node : peers_.get_roster().nodes) {
+    if (store_.get_state().members.at(node.id).incarnation != 0) trackers.reset(node.id);
+  }
+  return trackers;
+}
+
+void Observer::force_missing_hold() {
+  const NodeId local_id = peers_.get_local_id();
+  const std::optional<NodeId> primary = view_.find_primary();
+  if (!peers_.is_filter(local_id) || !primary) return;
+  if (!has_earlier_release(peers_, primary)) return missing_hold_tick_.reset();
+  const ReplicatedState& state = store_.get_state();
+  if (const NodeSet trackers = find_awaited_trackers(); trackers.any()) {
+    const auto has_left = [&](const RosterEntry& node) {
+      return trackers.test(node.id) && state.members.at(node.id).lost_incarnation == 0;
+    };
+    if (std::ranges::any_of(peers_.get_roster().nodes, has_left)) missing_hold_tick_ = state.clock.tick;
+    tracker_absence_time_ = clock_.get_now();
+    return;
+  }
+  if (state.hold_start >= missing_hold_tick_) missing_hold_tick_.reset();
+  if (!missing_hold_tick_ || !local_.is_member()) return;
+  // An upgraded voter acts first, and then the filters of this site in the order of their ids.
+  const bool has_upgraded_voter =
+      std::ranges::any_of(peers_.get_voters(), [this](NodeId voter) { return !has_earlier_release(peers_, voter); });
+  const auto precedes = [&](NodeId filter) { return filter < local_id && peers_.get_sites().is_local(filter); };
+  const auto rank = std::ranges::count_if(peers_.get_filters(), precedes) + (has_upgraded_voter ? 1 : 0);
+  if (!clock_.poll_timer(tracker_absence_time_, rank * kMemberLease)) return;
+  missing_hold_tick_.reset();
+  local_.summary.incarnation = environment_.draw_token();
+  outbox_.request_poll();
 }
 
 /// The cluster may have expired the previous process's extra sessions since the checkpoint. They are checked against

@@ -32,8 +32,11 @@ class Observer {
   /// Removes the dirty entries of `timeout_classes` that have expired and had no marked hit within their timeout.
   void remove_idle_entries(std::bitset<kTimeoutClassCount> timeout_classes);
   /// A member does not rely on a primary of an earlier release to hold expiry for a tracker that is down, and stops the
-  /// ticks instead.
-  [[nodiscard]] bool must_await_tracker() const;
+  /// ticks instead. Returns the trackers for which it does so.
+  [[nodiscard]] NodeSet find_awaited_trackers() const;
+  /// Such a primary starts no hold for the packets that a stopped tracker has missed, but one for a member that
+  /// restarts. Unless an upgraded voter replaces it once the tracker is back, one filter rejoins as a new incarnation.
+  void force_missing_hold();
   void check_completed(Instant progress_due);
   [[nodiscard]] Duration choose_collect_interval() const;
   void collect_dirty(Instant progress_due);
@@ -41,6 +44,7 @@ class Observer {
   size_t submit_uncovered(Submission submission, Duration delay);
 
   SessionTable& table_;
+  Environment& environment_;
   Counters& counters_;
   Clock& clock_;
   Store& store_;
@@ -64,6 +68,10 @@ class Observer {
   Tick tick_;
   Tick checked_tick_;  ///< The last one in which forget_outdated_hits was due.
   Instant tick_time_ = kNever;
+  /// The last tick in which this filter saw a stopped tracker, until a hold covers it. It reports no progress
+  /// meanwhile.
+  std::optional<Tick> missing_hold_tick_;
+  Instant tracker_absence_time_ = kNever;
   uint64_t generation_ = 0;
   uint64_t resubmission_count_ = 0;
   Instant resubmission_time_ = kNever;

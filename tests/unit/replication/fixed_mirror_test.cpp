@@ -183,6 +183,28 @@ TEST_F(EarlierPrimaryTest, TrackerWithATapExitsAsAMemberAndStartsAHold) {
   EXPECT_TRUE(cluster.run_until([this] { return is_expiry_held(); }, 1s));
 }
 
+// The tracker leaves, as an earlier release does, because only the filters know of its tap. They learn of it
+// afterwards, because the primary of this test would otherwise start the hold itself.
+TEST_F(EarlierPrimaryTest, OneFilterStartsAHoldWhenATrackerWithATapReturnsWithTheEarlierRelease) {
+  stop_node(kTracker);
+  cluster.run_for(1s);
+  std::vector<NodeId> lost_nodes;
+  cluster.get_node(0).event_listener = [&](const Event& event) {
+    if (event.kind == EventKind::kMemberLost) lost_nodes.push_back(event.node);
+  };
+  for (const NodeId filter : {3, 4}) cluster.get_node(filter).routing.fixed_mirror_trackers = NodeSet().set(kTracker);
+  cluster.run_for(2s);
+  ASSERT_FALSE(is_expiry_held());
+  const Tick tick = get_tick();
+  cluster.start_node(kTracker).has_wire_version_2 = true;
+  ASSERT_TRUE(cluster.run_until([this] { return is_expiry_held(); }, 1s));
+  EXPECT_EQ(get_tick(), tick);
+  EXPECT_TRUE(cluster.run_until([this] { return cluster.are_all_ready(); }, 100ms));
+  EXPECT_FALSE(wait_for_expiry(kIdleTimeout));
+  EXPECT_TRUE(wait_for_expiry(kExpiryBound));
+  EXPECT_EQ(lost_nodes, std::vector<NodeId>{3});
+}
+
 TEST_F(EarlierPrimaryTest, UpgradedVoterTakesOverAndStartsAHoldForATap) {
   const NodeId voter = (cluster.get_primary() + 1) % 3;
   cluster.get_node(voter).routing.fixed_mirror_trackers = NodeSet().set(voter);
