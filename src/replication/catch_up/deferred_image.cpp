@@ -48,8 +48,24 @@ bool DeferredImage::is_snapshot_slow(Duration load_duration) const {
   return fraction < 1 && partition_count * get_step_interval(Pace::kReduced) * 9 / 10 < load_duration;
 }
 
+void DeferredImage::update_replaced_image() {
+  const auto is_holder = [this](const RosterEntry& node) {
+    return node.id != peers_.get_local_id() && peers_.is_reachable(node.id) &&
+           peers_.get_peer(node.id).summary.stored >= *restored_version_;
+  };
+  const bool has_holder = store_.has_version() || std::ranges::any_of(peers_.get_roster().nodes, is_holder);
+  if (has_holder || loader_.get_donor()) source_time_ = clock_.get_now();
+  local_.image_deferral = has_holder ? ImageDeferral::kNone : ImageDeferral::kProtected;
+  is_read_due_ = clock_.poll_timer(std::max(source_time_, clock_.get_resume_time()), kDiscoveryTime);
+}
+
 void DeferredImage::update_deferral() {
-  if (store_.was_verified()) local_.image_deferral = ImageDeferral::kNone;
+  if (store_.was_verified()) {
+    local_.image_deferral = ImageDeferral::kNone;
+    return;
+  }
+  if (store_.has_version() && peers_.is_voter(peers_.get_local_id())) restored_version_ = store_.get_applied();
+  if (restored_version_) return update_replaced_image();
   if (local_.image_deferral == ImageDeferral::kNone) return;
   if (start_time_ == kNever) start_time_ = clock_.get_now();
   if (!superseding_version_ && store_.get_phase() != Store::Phase::kEmpty) {
@@ -77,6 +93,7 @@ void DeferredImage::update_deferral() {
 bool DeferredImage::take_read_request() {
   if (!is_read_due_ || local_.image_deferral == ImageDeferral::kNone) return false;
   local_.image_deferral = ImageDeferral::kNone;
+  restored_version_.reset();
   loader_.abort();
   // Clearing the table takes a pass over its memory.
   if (store_.get_generation() != 0) store_.discard();

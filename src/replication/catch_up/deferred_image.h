@@ -13,6 +13,9 @@ namespace seawall::replication {
 ///
 /// Invariant: a voter with a deferred image answers an election only while it hears a process that has all of the
 /// image's sessions. A current node has them unless its view awaits a node, and keeps them even if it diverges.
+///
+/// A voter that has given up its restored table for a snapshot is in the same state until it is verified. It reads the
+/// image again once no node with that table's version is left.
 class DeferredImage {
  public:
   DeferredImage(Core& core, SnapshotLoader& loader);
@@ -25,6 +28,7 @@ class DeferredImage {
   [[nodiscard]] bool is_current_at_this_site(NodeId node) const;
   /// Returns true if a process that has had `superseding_version_` is reachable.
   bool update_holders();
+  void update_replaced_image();
   [[nodiscard]] bool is_snapshot_slow(Duration load_duration) const;
 
   const SessionTable& table_;
@@ -35,6 +39,8 @@ class DeferredImage {
   SnapshotLoader& loader_;
   /// A version that has every session of the image.
   std::optional<Version> superseding_version_;
+  /// The version of the table that this voter has read from its image or adopted from its previous process.
+  std::optional<Version> restored_version_;
   std::map<NodeId, uint64_t> holder_incarnations_;
   Instant start_time_ = kNever;
   /// The start of the first snapshot, until its speed has been checked.

@@ -296,8 +296,12 @@ TEST(TwoVoterDataTest, VoterReturnsToItsImageAfterTheLossOfItsOnlyDonor) {
   ASSERT_TRUE(cluster.run_until([&] { return is_loading; }));
   cluster.options.stored_rules.reset();
   cluster.start_node(1);
-  const bool has_recovered = cluster.run_until([&] { return cluster.are_all_ready(); }, 10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_recovered), "has_recovered");
+  Replica& replica = cluster.get_node(0).replica;
+  cluster.run_for(500ms);
+  ASSERT_TRUE(replica.take_image_request());
+  for (const SharedBytes& record : images.at(0)) ASSERT_TRUE(replica.restore_record(*record));
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.are_all_ready(); }, 9s));
+  EXPECT_EQ(cluster.get_node(2).table.get_counts().total, kStoredCount);
 }
 
 /// A tracker is added, and all other nodes return with disks from before that.
