@@ -180,6 +180,8 @@ void PeerTable::record_poll(NodeId source, const Poll& poll) {
   peer.report = poll.report;
   if (peer.report_time != kNever && clock_.has_elapsed(peer.report_time, kCurrentLease))
     peer.polling_since = clock_.get_now();
+  if (peer.report_time != kNever && clock_.has_elapsed(peer.report_time, kMemberLease))
+    peer.long_silence_end = clock_.get_now();
   peer.report_time = clock_.get_now();
 }
 

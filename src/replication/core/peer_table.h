@@ -18,6 +18,8 @@ struct Peer {
   Instant report_time = kNever;
   /// The arrival of the first poll after the last silence.
   Instant polling_since = kNever;
+  /// The same for a silence of over kMemberLease.
+  Instant long_silence_end = kNever;
   /// When the peer last reported that some router uses it as a ready node.
   Instant routed_time = kNever;
   /// When this node sent the last poll that the peer answered, and how long the answer took.

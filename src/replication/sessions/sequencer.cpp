@@ -53,8 +53,13 @@ bool Sequencer::is_outdated_reporter(NodeId source) const {
   const ReplicatedState& state = store_.get_state();
   const Summary& summary = peers_.get_peer(source).summary;
   if (state.members.at(source).incarnation == summary.incarnation) return false;
-  // A node that loads a snapshot names no version, but it sent the submission after its last reply.
-  if (!summary.applied.is_set()) return clock_.has_elapsed(peers_.get_peer(source).answered_poll_time, kMemberLease);
+  if (!summary.applied.is_set()) {
+    // A node that loads a snapshot names no version, but it sent the submission after its last reply. If its clock
+    // stood still during a silence, it keeps the flows from before that for another kProgressTimeout.
+    const Peer& peer = peers_.get_peer(source);
+    return clock_.has_elapsed(std::min(peer.answered_poll_time, peer.report_time), kMemberLease) ||
+           clock_.is_recent(peer.long_silence_end, kProgressTimeout + kMemberLease);
+  }
   if (summary.applied >= store_.get_applied()) return false;
   const LogEntry* entry = store_.get_log().find_applied(summary.applied.index + 1);
   return entry == nullptr || state.clock.tick - entry->tick > kHoldMarginTicks;
