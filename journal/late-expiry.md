@@ -10,7 +10,7 @@ takes over about a second can exceed the bound. The session then stays for at mo
 | The hold for a site restarted while its nodes loaded | 5 of 4,000 seeds with sites | Fixed |
 | A returning node reports an old hit, and the refresh counts from the report | 2 of those 4,000. After the fix, 3 of 10,000 other seeds expired late, each after a slow return. | Fixed for returns of up to three quarters of a timeout |
 | Ticks stand still until a second voter has loaded; after a power loss the hold also waits for the filters | `SessionExpiresWithinItsBoundAfterASlowRecovery` and `…AfterASlowRestartOfTheSite` (seed 427854), both expected to fail | Open for loads of up to twice the timeout plus 2 s. No design avoids it for longer ones, so P5 now counts from the load. |
-| All filters of a site are on probation, and the first to join announces it while another is lost, which restarts the hold | `…AfterAProbationOfASite` (seed 3604386 with sites) and `…AfterAProbationOfAllFiltersOfASite`, both expected to fail | Open |
+| All filters of a site are on probation, and the first to join announces it while another is lost, which restarts the hold | `…AfterAProbationOfASite` (seed 3604386 with sites) and `…AfterAProbationOfAllFiltersOfASite` | [Fixed](bugs/probation-of-a-returning-site.md) |
 
 ## No bound can count from a restart
 

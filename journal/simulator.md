@@ -144,8 +144,8 @@ queries in the simulator, and now do in half of the seeds.
 | ef9174e0 | One site | 5000001, 5200001 | 17,000 | 0 |
 | ef9174e0 | `--sites` | 5100001 | 1,000 | 0 |
 | 4b1f359d | `--sites` | 5300001, 5400001 | 9,000 | 0 |
-| 78fed08c | One site | 7100000, and then every 10,000th, in batches of 500 | 14,000 | 7290465, open: a paused voter with a corrupted entry resumes, and another session returns. The cause was not traced. |
-| 7cc303be | `--sites` | 8100000 | 2,000 | 8100337, open: a session expires late after a site's power loss at a nearly full table. It fails alike on 78fed08c and 8f991194, and was not traced. |
+| 78fed08c | One site | 7100000, and then every 10,000th, in batches of 500 | 14,000 | [7290465](bugs/loading-voter-with-a-stopped-clock.md), fixed later |
+| 7cc303be | `--sites` | 8100000 | 2,000 | [8100337](bugs/probation-of-a-returning-site.md), fixed later. It fails alike on 78fed08c and 8f991194. |
 | 8f991194 | `--sites` | 8200000 | 1,500 | 0 |
 
 From ac42d612 on, the campaigns ran in batches of 1,000 valid seeds, whose first seeds are 2,000 apart. From 35f9141c on, they check the [new bound](late-expiry.md) of P5.

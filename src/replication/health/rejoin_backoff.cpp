@@ -31,8 +31,19 @@ void RejoinBackoff::update_backoff(const SiteHealth& site) {
   }
   // Each tick restarts the hold while a router may use a lost node, and only that node's join ends this.
   const bool is_hold_restarting = state.hold_start == state.clock.tick && state.clock.tick - start_tick_ > 1;
-  is_active_ = clock_.is_recent(start_time_, compute_duration()) && !is_hold_restarting &&
+  // The first filter announces its site, whose routers may then use any node that is still missing.
+  const bool is_site_returning = update_site_return();
+  is_active_ = clock_.is_recent(start_time_, compute_duration()) && !is_hold_restarting && !is_site_returning &&
                table_.get_counts().total * 100 >= state.max_sessions * kTableUsagePercentMin && !is_node_needed(site);
+}
+
+bool RejoinBackoff::update_site_return() {
+  const SiteMap& sites = peers_.get_sites();
+  const bool has_member_filter = std::ranges::any_of(peers_.get_filters(), [&](NodeId filter) {
+    return sites.is_local(filter) && store_.get_state().members.at(filter).incarnation != 0;
+  });
+  was_site_without_filter_ |= !has_member_filter;
+  return sites.has_several_sites() && was_site_without_filter_ && has_member_filter;
 }
 
 Duration RejoinBackoff::compute_duration() const {

@@ -20,6 +20,8 @@ class RejoinBackoff {
  private:
   [[nodiscard]] Duration compute_duration() const;
   [[nodiscard]] bool is_node_needed(const SiteHealth& site) const;
+  /// Returns true if this node's site, one of several, had no filter among the members and has one now.
+  bool update_site_return();
 
   const SessionTable& table_;
   const Clock& clock_;
@@ -31,6 +33,7 @@ class RejoinBackoff {
   Instant start_time_ = kNever;
   Tick start_tick_;
   bool was_member_ = false;
+  bool was_site_without_filter_ = false;
   bool is_active_ = false;
 };
 

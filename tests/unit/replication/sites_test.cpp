@@ -308,9 +308,9 @@ TEST_F(SitesTest, SessionExpiresWithinItsBoundAfterTwoCrashesWithoutAProbation) 
   expect_expiry_after_two_crashes(940);
 }
 
-// A known issue of the README. The first filter to end its probation announces the site, which restarts the hold.
+// The first filter to end its probation announces the site, which restarts the hold unless the others join too.
 TEST_F(SitesTest, SessionExpiresWithinItsBoundAfterAProbationOfAllFiltersOfASite) {
-  EXPECT_NONFATAL_FAILURE(expect_expiry_after_two_crashes(950), "expiry_deadline");
+  expect_expiry_after_two_crashes(950);
 }
 
 TEST_F(SitesTest, NearlyFullTableExpiresWhileASiteIsDead) {

@@ -152,9 +152,17 @@ TEST(Campaign, SessionExpiresWithinItsBoundAfterTwoRecoveries) {
   expect_known_late_expiry(make_campaign_scenario({.is_extended = true}, 8'502'878));
 }
 
-// A site is killed twice with a full table. Its first filter to join announces it, which restarts the hold.
+// A site fails twice with a full table. Its first filter to join announces it, and the others are on probation.
 TEST(Campaign, SessionExpiresWithinItsBoundAfterAProbationOfASite) {
-  expect_known_late_expiry(make_campaign_scenario({.has_sites = true}, 3'604'386));
+  expect_no_violation(make_campaign_scenario({.has_sites = true}, 3'604'386), "pressure=1");
+  expect_no_violation(make_campaign_scenario({.is_extended = true, .has_sites = true, .has_variants = true}, 8'100'337),
+                      "power-loss {0,3,4} start=14074");
+}
+
+// The voter has queued flows when it is paused, and names no version by which the primary could date them.
+TEST(Campaign, LoadingVoterWhoseClockStoodStillRevivesNoSession) {
+  expect_no_violation(make_campaign_scenario({.is_extended = true, .has_variants = true}, 7'290'465),
+                      "pause-with-clock {1} start=5374");
 }
 
 // A site reports its last hits only after it has loaded its tables, 1.5 s after its return.
