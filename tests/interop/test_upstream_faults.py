@@ -18,6 +18,9 @@ from upstream_provider import ROUTER_SETTINGS, Provider
 
 PREFIX = "198.51.100.0/24"
 TRACKER_NAMES = ("tracker-1", "tracker-2", "tracker-3")
+CUT_FROM_NODES_SCRIPT = (
+    "ip rule add priority 1 to 192.0.2.1 lookup main; ip rule add priority 2 to 192.0.2.0/24 blackhole"
+)
 
 
 def deploy_on_demand_site(site: RoutedSite, router_settings: str = "") -> Provider:
@@ -82,9 +85,7 @@ def check_fragment_rule(site: RoutedSite, provider: Provider) -> None:
 def check_cut_tracker(site: RoutedSite, provider: Provider) -> None:
     site.run_seawall("upstream", "announce", "flowspec", TCP_SERVER, "--protocol=udp", "--port=9001", "--rate=0")
     rules = wait_until(lambda: {text for text in provider.get_announcements() if "dport 9001" in text})
-    site.hosts["tracker-3"].run_script(
-        "ip rule add priority 1 to 192.0.2.1 lookup main; ip rule add priority 2 to 192.0.2.0/24 blackhole"
-    )
+    site.hosts["tracker-3"].run_script(CUT_FROM_NODES_SCRIPT)
     site.run_seawall("rules", "add-server", TCP_SERVER, "udp/9001")
     wait_until(lambda: not rules & provider.get_announcements())
 
@@ -113,6 +114,16 @@ def test_commands_are_durable_and_a_cut_tracker_keeps_no_rule(site: RoutedSite) 
 
 
 @pytest.mark.parametrize("site", ["frr"], indirect=True)
+def test_a_withdrawal_reaches_a_voter_that_only_the_operator_reaches(site: RoutedSite) -> None:
+    provider = deploy_on_demand_site(site)
+    (blackhole,) = run_json(site, "upstream", "announce", "blackhole", TCP_SERVER)["announcements"]
+    wait_until(provider.get_announcements)
+    for name in TRACKER_NAMES[:2]:
+        site.hosts[name].run_script(CUT_FROM_NODES_SCRIPT)
+    assert run_json(site, "upstream", "withdraw", blackhole["id"])["missing_voter_count"] == 0
+    wait_until(lambda: not provider.get_announcements())
+
+
 def test_frr_passes_the_largest_rules_and_diverts_a_prefix_that_it_originates(site: RoutedSite) -> None:
     provider = deploy_on_demand_site(site)
     configure_frr(site, "router bgp 64496", "address-family ipv4 unicast", f"network {PREFIX}")

@@ -213,3 +213,33 @@ def test_a_full_address_stops_no_other_server(cluster, panel):
     panel.put_server(999, f"{SERVER}:1001")
     sync_panel(cluster, panel)
     assert list_servers(cluster) == expected_servers
+
+
+def test_a_block_follows_a_server_that_moves_in_two_runs(cluster, panel):
+    panel.put_server(1, f"{SERVER}:25565")
+    sync_panel(cluster, panel)
+    cluster.run("rules", "block", "203.0.113.66", "--for=30d", "--server=00000001.panel")
+    for addresses in ([SERVER, OTHER_ADDRESS], [OTHER_ADDRESS]):
+        panel.put_server(1, *(f"{address}:25565" for address in addresses))
+        sync_panel(cluster, panel)
+    blocks = cluster.run("rules", "blocks").stdout
+    assert OTHER_ADDRESS in blocks and SERVER not in blocks
+
+
+def test_a_profile_stays_with_the_primary_port_above_a_lower_one(cluster, panel):
+    for offset in (0, 5):
+        panel.put_server(1, f"{SERVER}:{25565 + offset}", f"{SERVER}:{8123 + offset}", egg=3)
+        sync_panel(cluster, panel, *([] if offset else ["--profile", "3=tcp:minecraft"]))
+    services = list_servers(cluster)["00000001.panel"][1][SERVER]
+    assert sorted(services) == ["tcp/25570:minecraft", "tcp/8128", "udp/25570", "udp/8128"]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no record says which listed port was the primary one")
+def test_a_profile_follows_a_primary_port_that_changes_in_several_runs(cluster, panel):
+    panel.put_server(1, f"{SERVER}:27015")
+    sync_panel(cluster, panel)
+    cluster.run("rules", "add-server", SERVER, "tcp/27015", "udp/27015:source", "--name=00000001.panel", "--replace")
+    for ports in ([27015, 27030], [27030, 27015], [27030]):
+        panel.put_server(1, *(f"{SERVER}:{port}" for port in ports))
+        sync_panel(cluster, panel)
+    assert "udp/27030:source" in list_servers(cluster)["00000001.panel"][1][SERVER]

@@ -44,15 +44,18 @@ const Service* find_former_service(std::span<const Server> listed, const PanelSe
   }
   const auto primary = std::ranges::find_if(server.allocations, &PanelAllocation::is_primary);
   if (primary == server.allocations.end() || vacated_services.contains(primary->port)) return nullptr;
-  std::set<uint16_t> preceding_ports;
+  std::set<uint16_t> new_ports;
   for (const PanelAllocation& allocation : server.allocations) {
-    if (port != primary->port && (allocation.is_primary || allocation.port < port) &&
-        !vacated_services.contains(allocation.port))
-      preceding_ports.insert(allocation.port);
+    if (!vacated_services.contains(allocation.port)) new_ports.insert(allocation.port);
   }
   for (const PanelAllocation& allocation : server.allocations) vacated_services.erase(allocation.port);
-  if (preceding_ports.size() >= vacated_services.size()) return nullptr;
-  return std::next(vacated_services.begin(), std::ssize(preceding_ports))->second;
+  // Unless every port has a successor, the former primary port is taken to be the lowest.
+  const bool is_primary_first = new_ports.size() != vacated_services.size();
+  const auto get_rank = [&](uint16_t new_port) {
+    return is_primary_first && new_port == primary->port ? -1 : new_port;
+  };
+  const auto index = std::ranges::count_if(new_ports, [&](uint16_t other) { return get_rank(other) < get_rank(port); });
+  return index < std::ssize(vacated_services) ? std::next(vacated_services.begin(), index)->second : nullptr;
 }
 
 Service inherit_settings(Service stated, const Service* former) {

@@ -17,8 +17,8 @@ const rules::Service* find_service(const rules::Server& entry, Transport transpo
 const rules::Service* find_listed_service(std::span<const rules::Server> listed, const Address& address,
                                           Transport transport, uint16_t port);
 
-/// Like find_listed_service. If the primary port of `server` is new, though, its new ports, the primary one first,
-/// continue the listed ports that it no longer has, in ascending order.
+/// Like find_listed_service. If the primary port of `server` is new, though, its new ports continue the listed ports
+/// that it no longer has, in ascending order. If their numbers differ, the primary one comes first.
 const rules::Service* find_former_service(std::span<const rules::Server> listed, const PanelServer& server,
                                           const Address& address, Transport transport, uint16_t port);
 

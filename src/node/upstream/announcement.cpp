@@ -59,6 +59,7 @@ void to_json(json& encoded, const Announcement& announcement) {
              {"attack_id", announcement.attack_id},
              {"end_reason", announcement.end_reason},
              {"block_name", announcement.block_name},
+             {"ancestor_ids", announcement.ancestor_ids},
              {"includes_services", announcement.includes_services},
              {"rule_version", announcement.rule_version}};
   for (const auto& [name, member] : kTimes) encoded[name] = announcement.*member;
@@ -75,7 +76,8 @@ void from_json(const json& encoded, Announcement& announcement) {
                   .block_name = encoded.value("block_name", ""),
                   .includes_services = encoded.value("includes_services", false),
                   .rule_version = encoded.value("rule_version", uint64_t{0}),
-                  .end_reason = encoded.at("end_reason")};
+                  .end_reason = encoded.at("end_reason"),
+                  .ancestor_ids = encoded.value("ancestor_ids", std::vector<std::string>{})};
   for (const auto& [name, member] : kTimes)
     announcement.*member = static_cast<WallTime>(parse_unsigned(encoded.at(name).dump(), 0, kWallTimeMax, name));
 }

@@ -38,6 +38,8 @@ struct Announcement {
   WallTime change_time = 0;
   WallTime retention_end = 0;  ///< Later than every `end_time` that it had, so that an outdated copy cannot revive it.
   std::string end_reason;      ///< Empty if its time has run out, or will.
+  /// The FlowSpec rules from which this one was narrowed, the original first.
+  std::vector<std::string> ancestor_ids;
 
   bool is_active(WallTime now) const { return now < end_time; }
   /// A blackhole hides its flood. So one with a rate ends with a probe, in which a FlowSpec rule alone limits all

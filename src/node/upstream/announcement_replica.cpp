@@ -12,8 +12,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr const char* kRecordsPath = "/v1/upstream/records";
-constexpr const char* kDurableRecordsPath = "/v1/upstream/durable-records";
 constexpr std::chrono::milliseconds kRequestTimeout{700};
 
 std::vector<NodeConfig> list_other_trackers(AdminApi& api) {

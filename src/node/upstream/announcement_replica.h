@@ -10,6 +10,8 @@
 
 namespace seawall::upstream {
 
+inline constexpr const char* kRecordsPath = "/v1/upstream/records";
+inline constexpr const char* kDurableRecordsPath = "/v1/upstream/durable-records";
 /// Every node answers it with `{"is_ready": BOOLEAN}`.
 inline constexpr const char* kReadinessPath = "/v1/upstream/readiness";
 

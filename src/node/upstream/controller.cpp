@@ -286,9 +286,19 @@ void Controller::check_blocks() {
   const bool are_blocks_new =
       checked_rules != rules &&
       (!checked_rules || get_block_inputs(checked_rules->get_spec()) != get_block_inputs(rules->get_spec()));
-  const bool needs_scan = are_blocks_new || !has_all_keys || now >= progress.next_scan_time;
+  const WallTime wall_time = read_wall_time();
+  // A block may depend on a manual diversion, which nothing renews.
+  const bool is_handover_due =
+      std::ranges::any_of(replica_.get_set()->list_active(Kind::kDiversion, wall_time), [&](const Announcement& entry) {
+        const WallTime due_time = std::max(entry.end_time - kHandoverTime, entry.change_time);
+        return entry.is_manual && block_scan_time_ <= due_time && due_time < wall_time;
+      });
+  const bool needs_scan = are_blocks_new || !has_all_keys || is_handover_due || now >= progress.next_scan_time;
   if (!needs_scan && keys.empty()) return;
-  if (needs_scan) progress.next_scan_time = now + kCollectorDelay;  // In case the table is incomplete.
+  if (needs_scan) {
+    progress.next_scan_time = now + kCollectorDelay;  // In case the table is incomplete.
+    block_scan_time_ = wall_time;
+  }
   Planner planner = make_planner(*rules, needs_scan ? nullptr : &keys);
   planner.divert_blocked_sessions();
   replica_.publish_set(planner.get_set());

@@ -100,6 +100,7 @@ class Controller {
   CheckProgress flow_rule_progress_;
   Instant next_fragment_check_time_;  ///< It belongs to the same thread.
   CheckProgress block_progress_;
+  WallTime block_scan_time_ = 0;  ///< It belongs to the same thread.
 
   // These belong to the thread that announces.
   /// The set, the rule version, the numbers of active announcements and of probing blackholes, and whether it is

@@ -11,8 +11,6 @@ using attacks::AttackedTarget;
 using rules::contains_prefix;
 
 constexpr WallTime kDoubledHoldMax = std::chrono::milliseconds(std::chrono::hours(1)).count();
-/// A diversion that is not renewed gets its successor this long before it ends.
-constexpr WallTime kHandoverTime = 3000;
 /// All FlowSpec rules together let this share of the smallest uplink pass.
 constexpr double kPassedShare = 0.1;
 /// A rule is in use while this share of its rate arrives.
@@ -25,6 +23,8 @@ constexpr size_t kRuleSampleCountMin = 3;
 constexpr double kRemovableShareMin = 0.2;
 /// An address with this share of the site's traffic is a cause of its saturation.
 constexpr double kHeavyShareMin = 0.2;
+/// A part keeps the id of the original rule, and those of its latest ancestors.
+constexpr size_t kAncestorCountMax = 32;
 /// FlowSpec rules get this long to work before a blackhole is announced.
 constexpr WallTime kBlackholeDelay = 10'000;
 
@@ -123,6 +123,16 @@ void Planner::renew_announcement(Announcement announcement) {
   set_.store_change(std::move(announcement), now_);
 }
 
+void Planner::continue_diversion(Announcement diversion, const Announcement& cause) {
+  if (diversion.is_manual && diversion.end_time - now_ < kHandoverTime) {
+    diversion.is_manual = false;
+    diversion.attack_id = cause.attack_id;
+    diversion.block_name = cause.block_name;
+    diversion.hold = get_kind_policy(config_, Kind::kDiversion).hold;
+  }
+  renew_announcement(std::move(diversion));
+}
+
 void Planner::end_announcement(Announcement announcement, std::string reason) {
   announcement.end_time = now_;
   announcement.end_reason = std::move(reason);
@@ -180,22 +190,12 @@ size_t Planner::update_diversions(std::span<const AttackedTarget> targets) {
       // A wider diversion must be able to end while one of its addresses is still attacked.
       if (diversion.match.destination != target.prefix && diversion.end_time - now_ < kHandoverTime) continue;
       is_covered = true;
-      if (diversion.match.destination == target.prefix) renew_announcement(diversion);
+      if (diversion.match.destination == target.prefix) continue_diversion(diversion, {.attack_id = target.attack_id});
     }
     const rules::ProtectedPrefix* entry = rules::find_protected_prefix(rules_.get_spec(), target.prefix);
     if (is_covered || entry == nullptr || !entry->is_on_demand) continue;
     if (!start_automatically({.kind = Kind::kDiversion, .match = {target.prefix}, .attack_id = target.attack_id}))
       ++undiverted_count;
-  }
-  for (Announcement diversion : diversions) {
-    // The policy takes over a manual diversion that would end during an attack.
-    if (!diversion.is_manual || diversion.end_time - now_ >= kHandoverTime) continue;
-    const auto target = std::ranges::find(targets, diversion.match.destination, &AttackedTarget::prefix);
-    if (target == targets.end()) continue;
-    diversion.is_manual = false;
-    diversion.attack_id = target->attack_id;
-    diversion.hold = get_kind_policy(config_, Kind::kDiversion).hold;
-    renew_announcement(std::move(diversion));
   }
   return undiverted_count;
 }
@@ -229,7 +229,7 @@ void Planner::divert_blocked_sessions() {
     const rules::ProtectedPrefix* entry = rules::find_protected_prefix(rules_.get_spec(), diversion.match.destination);
     if (entry == nullptr || !entry->is_on_demand) continue;
     if (const Announcement* known = set_.find_announcement(diversion.get_id()); known && known->is_active(now_)) {
-      renew_announcement(*known);
+      continue_diversion(*known, diversion);
     } else if (2 * count_free_slots(Kind::kDiversion) > config_.diversion_count_max) {
       start_automatically(std::move(diversion));
     } else {
@@ -387,6 +387,9 @@ void Planner::narrow_flow_rules(std::span<const FloodSample> samples) {
       Announcement successor = rule;
       successor.match = part;
       successor.start_time = now_;
+      if (successor.ancestor_ids.size() == kAncestorCountMax)
+        successor.ancestor_ids.erase(successor.ancestor_ids.begin() + 1);
+      successor.ancestor_ids.push_back(rule.get_id());
       const Announcement* known = set_.find_announcement(successor.get_id());
       if (count_free_slots(Kind::kFlowSpec) == 0 || (known != nullptr && now_ < known->suspension_end)) continue;
       set_.store_change(std::move(successor), now_);
@@ -418,14 +421,19 @@ Announcement Planner::start_manually(Announcement announcement, WallTime duratio
   return set_.store_change(std::move(announcement), now_, /*is_command=*/true);
 }
 
-Announcement Planner::withdraw_manually(const std::string& id, WallTime suspension) {
-  const Announcement* known = set_.find_announcement(id);
-  if (known == nullptr) throw Error("no announcement has the id {}; see `seawall upstream list`", quote_value(id));
-  Announcement withdrawn = *known;
-  withdrawn.end_time = std::min(withdrawn.end_time, now_);
-  withdrawn.suspension_end = now_ + suspension;
-  withdrawn.end_reason = "it was withdrawn by command";
-  return set_.store_change(std::move(withdrawn), now_, /*is_command=*/true);
+std::vector<Announcement> Planner::withdraw_manually(const std::string& id, WallTime suspension) {
+  if (set_.find_announcement(id) == nullptr)
+    throw Error("no announcement has the id {}; see `seawall upstream list`", quote_value(id));
+  std::vector<Announcement> withdrawn;
+  for (Announcement& entry : set_.list_all()) {
+    const bool is_active_part = entry.is_active(now_) && std::ranges::count(entry.ancestor_ids, id) != 0;
+    if (entry.get_id() != id && !is_active_part) continue;
+    entry.end_time = std::min(entry.end_time, now_);
+    entry.suspension_end = now_ + suspension;
+    entry.end_reason = "it was withdrawn by command";
+    withdrawn.push_back(set_.store_change(std::move(entry), now_, /*is_command=*/true));
+  }
+  return withdrawn;
 }
 
 }  // namespace seawall::upstream

@@ -7,6 +7,9 @@
 
 namespace seawall::upstream {
 
+/// A diversion that is not renewed gets its successor this long before it ends.
+inline constexpr WallTime kHandoverTime = 3000;
+
 /// Returns why `spec` does not permit `announcement`, or an empty string. Sessions are not considered.
 std::string find_prohibition(const Announcement& announcement, const rules::Spec& spec);
 
@@ -58,8 +61,8 @@ class Planner {
 
   // The commands throw an Error that says why they are refused.
   Announcement start_manually(Announcement announcement, WallTime duration);
-  /// The policy does not announce it again for `suspension`.
-  Announcement withdraw_manually(const std::string& id, WallTime suspension);
+  /// Also ends the parts that have replaced it. The policy does not announce them again for `suspension`.
+  std::vector<Announcement> withdraw_manually(const std::string& id, WallTime suspension);
 
   /// Returns the rate that a FlowSpec rule lets pass, which is 0 without an uplink.
   double get_flow_rule_rate() const;
@@ -79,6 +82,8 @@ class Planner {
   std::vector<FlowMatch> list_successors(const Announcement& rule, const Exemptions& exemptions,
                                          std::span<const FloodSample> samples) const;
   void renew_announcement(Announcement announcement);
+  /// Renews `diversion`. A manual one that is about to end becomes automatic, for the attack or block of `cause`.
+  void continue_diversion(Announcement diversion, const Announcement& cause);
   void end_announcement(Announcement announcement, std::string reason);
 
   const UpstreamConfig& config_;

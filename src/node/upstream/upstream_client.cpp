@@ -1,5 +1,6 @@
 #include "node/upstream/upstream_client.h"
 
+#include <atomic>
 #include <mutex>
 #include <ranges>
 
@@ -28,6 +29,17 @@ std::map<NodeId, json> fetch_voter_states(const ClusterConfig& cluster, const Se
   return states;
 }
 
+/// Copies the announcements of `source` to the voters that it may not reach. Returns how many have not stored them.
+size_t relay_records(const ClusterConfig& cluster, const Secrets& secrets, const NodeConfig& source) {
+  const json records = AdminClient(source, secrets).get_json(kRecordsPath, {}, kStateTimeout);
+  std::atomic<size_t> missing_count = std::ranges::count_if(cluster.nodes, &NodeConfig::is_voter);
+  call_voters(cluster, [&](const NodeConfig& voter) {
+    AdminClient(voter, secrets).post_json(kDurableRecordsPath, records, kStateTimeout);
+    --missing_count;
+  });
+  return missing_count;
+}
+
 }  // namespace
 
 json send_upstream_command(const ClusterConfig& cluster, const Secrets& secrets, const std::string& command,
@@ -41,8 +53,11 @@ json send_upstream_command(const ClusterConfig& cluster, const Secrets& secrets,
   std::ranges::stable_partition(ids, [&](NodeId id) { return states.at(id).value("is_ready", false); });
   for (const NodeId id : ids) {
     try {
-      return AdminClient(*std::ranges::find(cluster.nodes, id, &NodeConfig::id), secrets)
-          .post_json("/v1/upstream/voter/" + command, body, kCommandTimeout);
+      const NodeConfig& voter = *std::ranges::find(cluster.nodes, id, &NodeConfig::id);
+      json reply = AdminClient(voter, secrets).post_json("/v1/upstream/voter/" + command, body, kCommandTimeout);
+      if (const size_t missing_count = reply.value("missing_voter_count", size_t{0}); missing_count > 0)
+        reply["missing_voter_count"] = std::min(missing_count, relay_records(cluster, secrets, voter));
+      return reply;
     } catch (const Error& error) {
       const auto* refusal = dynamic_cast<const HttpError*>(&error);
       if (refusal != nullptr && refusal->get_status() != kHttpUnavailable) throw;

@@ -163,8 +163,8 @@ json run_withdraw(Controller& controller, const json& body) {
       if (is_for_all && announcement.is_active(read_wall_time())) ids.push_back(announcement.get_id());
     }
     std::vector<Announcement> withdrawn;
-    withdrawn.reserve(ids.size());
-    for (const std::string& id : ids) withdrawn.push_back(planner.withdraw_manually(id, suspension));
+    for (const std::string& id : ids)
+      std::ranges::move(planner.withdraw_manually(id, suspension), std::back_inserter(withdrawn));
     return withdrawn;
   });
 }

@@ -31,6 +31,7 @@ std::optional<std::vector<Rule>> move_block(const Rule& block, const Succession&
   const Server* owner = find_block_owner(block, previous);
   if (owner == nullptr && !is_address_block(block)) return std::nullopt;
   const Server* next = owner == nullptr ? nullptr : succession.find_next_state(*owner);
+  if (next == nullptr && owner != nullptr) next = succession.find_remaining_entry(*owner);
   if (next == nullptr) return std::vector<Rule>();
   const bool is_shared = succession.list_servers(next->address).size() > 1;
   std::vector<Rule> rules =
@@ -129,6 +130,20 @@ Succession::Succession(const Spec& previous, const ServerEditPlan& plan) : previ
       if (!has_name(servers, server.name)) ++differences_[get_transfer_key(server)].departure_count;
     }
   }
+  if (plan.removed_keys.empty()) return;
+  for (const Server& server : previous.servers) {
+    const auto difference = differences_.find(get_transfer_key(server));
+    if (server.name.empty() || difference == differences_.end()) continue;
+    for (const Server& entry : list_servers(server.address)) {
+      if (entry.name == server.name) difference->second.remaining_entry = &entry;
+    }
+  }
+}
+
+const Server* Succession::find_remaining_entry(const Server& server) const {
+  const auto difference = differences_.find(get_transfer_key(server));
+  const bool is_removed = plan_.removed_keys.contains({server.address, server.name});
+  return is_removed && difference != differences_.end() ? difference->second.remaining_entry : nullptr;
 }
 
 const Server* Succession::find_next_state(const Server& server) const {

@@ -15,9 +15,14 @@ class Succession {
   std::span<const Server> list_previous_servers(const Address& address) const {
     return find_servers(previous_, address);
   }
-  std::span<const Server> list_servers(const Address& address) const { return plan_.servers_by_address.at(address); }
+  std::span<const Server> list_servers(const Address& address) const {
+    const auto planned = plan_.servers_by_address.find(address);
+    return planned == plan_.servers_by_address.end() ? list_previous_servers(address) : planned->second;
+  }
   /// Returns the server that has the name of `server` at its address or at a new one, or else that renames it, or null.
   const Server* find_next_state(const Server& server) const;
+  /// If an edit removes `server`, returns an entry of its name and family that stays at another address; else null.
+  const Server* find_remaining_entry(const Server& server) const;
   /// Returns the servers at `address` that were there before, under any name.
   size_t count_staying_servers(const Address& address) const;
 
@@ -29,6 +34,7 @@ class Succession {
   struct Difference {
     std::vector<const Server*> arrivals;
     size_t departure_count = 0;
+    const Server* remaining_entry = nullptr;
   };
 
   const Server* find_transfer(const Server& server) const;

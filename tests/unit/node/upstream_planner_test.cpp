@@ -262,6 +262,31 @@ TEST_F(PlannerTest, BlockForEveryServerDivertsWhateverItsConditionsOnPackets) {
   EXPECT_THAT(list_texts(Kind::kDiversion), ElementsAre("to 198.51.100.10/32"));
 }
 
+TEST_F(PlannerTest, BlockTakesOverAManualDiversionAtItsEnd) {
+  rule_text += "[[rule]]\nname = 'cheater'\naction = 'block'\nsource = '203.0.113.7'\n";
+  add_session("203.0.113.7", 40000, kServer, 27015);
+  announce(Kind::kDiversion, {{"destination", kServer}});
+  now += kMinute - kHandoverTime + 1;
+  run_step(&Planner::divert_blocked_sessions);
+  now += kMinute;
+  EXPECT_THAT(set.list_active(Kind::kDiversion, now),
+              ElementsAre(testing::Field(&Announcement::block_name, "cheater")));
+}
+
+TEST_F(PlannerTest, WithdrawalEndsThePartsOfANarrowedRuleAndNoOtherRule) {
+  announce(Kind::kFlowSpec, {{"destination", kServer}, {"protocol", "udp"}, {"source_ports", {123}}});
+  const std::string id = set.list_all().at(0).get_id();
+  for (const uint16_t port : {20'000, 30'000}) {
+    add_session("203.0.113.7", 123, kServer, port);
+    run_step([](Planner& planner) { planner.narrow_flow_rules({}); });
+  }
+  ASSERT_FALSE(list_texts().empty());
+  announce(Kind::kFlowSpec, {{"destination", "198.51.100.11"}, {"protocol", "udp"}, {"source_ports", {123}}});
+  for (const Announcement& entry : std::exchange(set, {}).list_all()) set.merge_announcement(json(entry));
+  run_step([&](Planner& planner) { planner.withdraw_manually(id, kMinute); });
+  EXPECT_THAT(list_texts(), ElementsAre(HasSubstr("198.51.100.11")));
+}
+
 TEST(DiversionRoutes, ContainNoLongerProtectedPrefixAndEqualNoRouteOfTheInternet) {
   const rules::Spec spec =
       rules::parse_rules(std::string(kRules) + "[[protected]]\nprefix = '198.51.100.32/27'\n", "rules");
