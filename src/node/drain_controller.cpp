@@ -57,12 +57,16 @@ void warn_unless_left(const RequestResult& result) {
 
 RequestResult DrainController::drain_node(DrainOverride drain_override, DrainPurpose purpose) {
   const std::scoped_lock lock(mutex_);
-  const DrainOverride earlier_override = state_.drain_override;
-  state_.drain_override = std::max(earlier_override, drain_override);
-  RequestResult result = withdraw_from_routers({purpose});
-  if (result.outcome == RequestOutcome::kSucceeded) return result;
-  if (state_.phase == Phase::kWithdrawing) return_to_service();
-  state_.drain_override = std::min(state_.drain_override, earlier_override);
+  const bool is_stop = purpose != DrainPurpose::kKeepRunning;
+  drain_override = std::max(drain_override, state_.stop_override);
+  if (state_.is_forced && !is_stop) drain_override = DrainOverride::kAll;
+  state_.is_forced |= drain_override == DrainOverride::kAll;
+  RequestResult result = withdraw_from_routers({purpose, drain_override});
+  if (result.outcome != RequestOutcome::kSucceeded) {
+    if (state_.phase == Phase::kWithdrawing) return_to_service();
+  } else if (is_stop || drain_override == DrainOverride::kQuorum) {
+    state_.stop_override = drain_override;
+  }
   return result;
 }
 
@@ -84,7 +88,7 @@ void DrainController::prepare_removal() {
 
 RequestResult DrainController::stop_node(const ReplacementCheck& check_replacements) {
   const std::scoped_lock lock(mutex_);
-  RequestResult result = withdraw_from_routers({DrainPurpose::kStop, check_replacements});
+  RequestResult result = withdraw_from_routers({DrainPurpose::kStop, state_.stop_override, check_replacements});
   if (result.outcome == RequestOutcome::kSucceeded) warn_unless_left(leave_membership().get());
   return result;
 }
@@ -119,18 +123,18 @@ RequestResult DrainController::withdraw_from_routers(Attempt attempt) {
     state_.phase = Phase::kWithdrawing;
     state_.withdrawal_time = read_clock();
   }
-  if (state_.phase == Phase::kDrained && !(must_be_quiet() && has_new_packets())) return {};
+  if (state_.phase == Phase::kDrained && !(must_be_quiet(attempt) && has_new_packets())) return {};
 
   workers_.set_withdrawn(true);
   bfd_.notify_health_change();
-  const RouterWaitResult wait_result = wait_for_routers(isolation_action);
+  const RouterWaitResult wait_result = wait_for_routers(attempt, isolation_action);
   if (wait_result == RouterWaitResult::kResumed) return make_refusal(kFailedReplacementMessage);
   if (wait_result == RouterWaitResult::kTimedOut) {
-    if (must_be_quiet()) return make_refusal(kUnmovedRouterMessage);
+    if (must_be_quiet(attempt)) return make_refusal(kUnmovedRouterMessage);
     spdlog::warn("{}", kUnmovedRouterMessage);
   } else if (RequestResult result = confirm_withdrawal(attempt, isolation_action);
              result.outcome == RequestOutcome::kRefused) {
-    return_to_service();
+    if (!state_.is_forced) return_to_service();
     return result;
   } else {
     spdlog::info("drained: the routers have moved");
@@ -143,7 +147,8 @@ RequestResult DrainController::withdraw_from_routers(Attempt attempt) {
 RequestResult DrainController::approve_withdrawal(Attempt& attempt) {
   const Phase initial_phase = state_.phase;
   // A drained voter or filter may be needed again.
-  const bool is_forced = state_.is_forced() || (state_.is_drained() && !node_.is_voter && node_.role != Role::kFilter);
+  const bool is_forced = attempt.drain_override == DrainOverride::kAll ||
+                         (state_.is_drained() && !node_.is_voter && node_.role != Role::kFilter);
   RequestResult result =
       request_approval(attempt, is_forced, state_.is_drained() ? IsolationAction::kStandby : IsolationAction::kResume);
   attempt.has_primary = result.outcome != RequestOutcome::kUnavailable;
@@ -153,9 +158,9 @@ RequestResult DrainController::approve_withdrawal(Attempt& attempt) {
   // request, or has had less than that time to do so.
   const bool is_needed_standby =
       state_.phase == Phase::kStandby && (initial_phase != Phase::kStandby || has_new_packets());
-  const bool is_approved = state_.is_drained() && !node_.is_voter && !is_needed_standby;
+  const bool is_approved = state_.is_drained() && !state_.is_forced && !node_.is_voter && !is_needed_standby;
   if (!attempt.check_replacements && !is_approved) return result;
-  const bool needs_quorum = state_.drain_override == DrainOverride::kNone;
+  const bool needs_quorum = attempt.drain_override == DrainOverride::kNone;
   if (attempt.check_replacements && (!is_approved || needs_quorum)) {
     const StopStage stage = is_approved ? StopStage::kAfterDrain : StopStage::kBeforeWithdrawal;
     if (const auto refusal = attempt.check_replacements(stage))
@@ -166,7 +171,7 @@ RequestResult DrainController::approve_withdrawal(Attempt& attempt) {
 }
 
 RequestResult DrainController::confirm_withdrawal(const Attempt& attempt, IsolationAction isolation_action) {
-  if (!must_be_quiet()) return {};
+  if (!must_be_quiet(attempt)) return {};
   if (attempt.has_primary) return request_approval(attempt, /*is_forced=*/false, IsolationAction::kResume);
   if (attempt.check_replacements && attempt.check_replacements(StopStage::kAfterWithdrawal))
     return make_refusal(kFailedReplacementMessage);
@@ -189,7 +194,7 @@ RequestResult DrainController::request_approval(const Attempt& attempt, bool is_
 
 std::future<RequestResult> DrainController::start_drain(const Attempt& attempt, bool is_forced) {
   auto start = attempt.purpose == DrainPurpose::kRemoval ? &Replica::start_removal : &Replica::start_stop;
-  if (attempt.purpose == DrainPurpose::kKeepRunning || state_.drain_override == DrainOverride::kQuorum) {
+  if (attempt.purpose == DrainPurpose::kKeepRunning || attempt.drain_override == DrainOverride::kQuorum) {
     start = &Replica::start_drain;
   }
   return host_.submit_request([start, is_forced](Replica& replica, RequestId request, Instant now) {
@@ -198,7 +203,8 @@ std::future<RequestResult> DrainController::start_drain(const Attempt& attempt, 
 }
 
 DrainController::ReplacementState DrainController::poll_replacements(IsolationAction isolation_action) {
-  if (!must_be_quiet() || state_.phase == Phase::kServing) return ReplacementState::kPresent;
+  if (node_.role != Role::kFilter || state_.is_forced || state_.phase == Phase::kServing)
+    return ReplacementState::kPresent;
   bool have_failed = false;
   bool are_missing = false;
   bool are_unknown = false;
@@ -237,7 +243,8 @@ void DrainController::return_to_service() {
   if (std::exchange(state_, {}).phase != Phase::kServing) spdlog::info("returning to service");
 }
 
-DrainController::RouterWaitResult DrainController::wait_for_routers(IsolationAction isolation_action) {
+DrainController::RouterWaitResult DrainController::wait_for_routers(const Attempt& attempt,
+                                                                    IsolationAction isolation_action) {
   const Instant withdrawal_time = state_.withdrawal_time;
   const Instant start = read_clock();
   // A router that has ignored the withdrawal so far must not pass for moved because of one gap in its traffic.
@@ -245,7 +252,7 @@ DrainController::RouterWaitResult DrainController::wait_for_routers(IsolationAct
   const Duration quiet_interval = is_overdue ? kOverdueQuietInterval : kQuietInterval;
   Instant last_activity = start;
   uint64_t session_packet_count = plane_.count_session_packets();
-  const bool needs_long_silence = must_be_quiet() && state_.has_unconfirmed_router;
+  const bool needs_long_silence = must_be_quiet(attempt) && state_.has_unconfirmed_router;
   // An upper bound, until this loop sees a packet of a session itself.
   Instant last_session_packet = session_packet_count == 0 ? Instant::min() : workers_.get_last_packet_instant();
   for (Instant now = start; now - last_activity < quiet_interval ||

@@ -28,7 +28,8 @@ class DrainController {
         read_routing_(std::move(read_routing)) {}
 
   /// Signals `down` and keeps forwarding until the routers have moved. Unless `drain_override` is kAll, it is refused,
-  /// and changes nothing, if the cluster cannot spare the node or a router keeps sending sessions through it.
+  /// and changes nothing, if the cluster cannot spare the node or a router keeps sending sessions through it. kAll also
+  /// applies to a later stop, unless `purpose` is kKeepRunning.
   replication::RequestResult drain_node(DrainOverride drain_override, DrainPurpose purpose);
   /// Makes a drained node report its last refreshes and leave the membership, so that its removal holds no expiry.
   void prepare_removal();
@@ -61,7 +62,10 @@ class DrainController {
 
   struct State {
     Phase phase = Phase::kServing;
-    DrainOverride drain_override = DrainOverride::kNone;
+    /// The drain was forced, so it lasts whatever happens to the other nodes.
+    bool is_forced = false;
+    /// What the earlier requests have permitted for the stop.
+    DrainOverride stop_override = DrainOverride::kNone;
     Instant withdrawal_time;
     /// A router had no BFD session at `withdrawal_time`, so it cannot confirm the withdrawal.
     bool has_unconfirmed_router = false;
@@ -69,12 +73,12 @@ class DrainController {
     uint64_t drained_packet_count = 0;
 
     [[nodiscard]] bool is_drained() const { return phase == Phase::kDrained || phase == Phase::kStandby; }
-    [[nodiscard]] bool is_forced() const { return drain_override == DrainOverride::kAll; }
   };
 
   /// How one attempt to withdraw is approved.
   struct Attempt {
     DrainPurpose purpose = DrainPurpose::kKeepRunning;
+    DrainOverride drain_override = DrainOverride::kNone;
     /// Null unless the attempt may go on without a primary.
     ReplacementCheck check_replacements;
     bool has_primary = true;
@@ -96,11 +100,13 @@ class DrainController {
   replication::RequestResult request_approval(const Attempt& attempt, bool is_forced, IsolationAction isolation_action);
   std::future<replication::RequestResult> start_drain(const Attempt& attempt, bool is_forced);
   /// Returns kTimedOut if packets of sessions still arrive after kRouterTimeout.
-  RouterWaitResult wait_for_routers(IsolationAction isolation_action);
+  RouterWaitResult wait_for_routers(const Attempt& attempt, IsolationAction isolation_action);
   /// Ends a filter's unforced withdrawal if its replacements have failed. The waits that hold mutex_ poll it.
   ReplacementState poll_replacements(IsolationAction isolation_action);
   /// A tracker receives only copies, so its stop loses no packet.
-  [[nodiscard]] bool must_be_quiet() const { return node_.role == Role::kFilter && !state_.is_forced(); }
+  [[nodiscard]] bool must_be_quiet(const Attempt& attempt) const {
+    return node_.role == Role::kFilter && attempt.drain_override != DrainOverride::kAll;
+  }
   [[nodiscard]] bool has_new_packets() const { return plane_.count_session_packets() != state_.drained_packet_count; }
   void return_to_service();
   void update_standby();

@@ -6,7 +6,7 @@
 
 namespace seawall {
 
-/// The checks that a drain, and the stop that follows it, skip. Each value includes the earlier ones.
+/// The checks that a request to drain or to stop skips. Each value includes the earlier ones.
 enum class DrainOverride : uint8_t { kNone, kQuorum, kAll };
 
 using replication::DrainPurpose;

@@ -59,4 +59,18 @@ std::optional<StopRefusal> check_stop(const LeavingNode& node, std::span<const R
                             roster_counts.filter_count));
 }
 
+std::optional<std::string> check_addition(const RosterEntry& node, NodeCounts running_nodes, NodeCounts roster_counts) {
+  const Quorums present(roster_counts);
+  count_node(node.kind, roster_counts);
+  const Quorums larger(roster_counts);
+  const bool ends_inserts = present.is_insert_quorum(running_nodes) && !larger.is_insert_quorum(running_nodes);
+  if (!ends_inserts && (!present.is_activation_quorum(running_nodes) || larger.is_activation_quorum(running_nodes)))
+    return std::nullopt;
+  return fmt::format(
+      "adding {} would leave {} of {} voters and {} of {} filters running, too few to {}; start, replace or remove the "
+      "missing nodes first",
+      node.name, running_nodes.voter_count, roster_counts.voter_count, running_nodes.filter_count,
+      roster_counts.filter_count, ends_inserts ? "establish sessions" : "change the rules");
+}
+
 }  // namespace seawall::replication

@@ -53,4 +53,9 @@ struct StopRefusal {
 std::optional<StopRefusal> check_stop(const LeavingNode& node, std::span<const RemainingNode> remaining_nodes,
                                       NodeCounts roster_counts);
 
+/// Returns the reason to refuse the addition of `node`, which cannot run before the roster lists it.
+///
+/// Invariant: each quorum that the `running_nodes` form in the present roster, they also form in the larger one.
+std::optional<std::string> check_addition(const RosterEntry& node, NodeCounts running_nodes, NodeCounts roster_counts);
+
 }  // namespace seawall::replication

@@ -14,6 +14,15 @@ bool may_replace(const PeerTable& peers, NodeId other, NodeId node, const NodeSe
 
 Routing get_routing(const Peer& peer) { return peer.summary.routing.value_or(Routing{}); }
 
+bool counts_for_quorum(const PeerTable& peers, NodeId node, const NodeSet& stopping_nodes) {
+  const Summary& summary = peers.get_peer(node).summary;
+  return !stopping_nodes.test(node) && peers.is_reachable(node) && summary.is_current && !summary.stop_kind;
+}
+
+NodeCounts count_roster_nodes(const PeerTable& peers) {
+  return peers.count_nodes([](NodeId /*node*/) { return true; });
+}
+
 /// Peers refuse a process that the roster does not list at its address, so such a change is that process's stop.
 std::optional<std::string> check_retirement(const PeerTable& peers, NodeId node, DrainPurpose purpose,
                                             const NodeSet& stopping_nodes) {
@@ -46,6 +55,9 @@ std::optional<std::string> put_in_roster(const PeerTable& peers, NodeId source, 
     return fmt::format("the cluster already has {} voters; remove one first, or add a non-voting tracker",
                        kVoterCountMax);
   }
+  const NodeCounts running_nodes =
+      peers.count_nodes([&](NodeId other) { return counts_for_quorum(peers, other, stopping_nodes); });
+  if (auto refusal = check_addition(node, running_nodes, count_roster_nodes(peers))) return refusal;
   roster.nodes.push_back(node);
   return std::nullopt;
 }
@@ -101,11 +113,11 @@ std::optional<StopRefusal> check_drain(const PeerTable& peers, NodeId node, Drai
     } else if (!stopping_nodes.test(entry.id) && peers.is_reachable(entry.id)) {
       remaining_nodes.push_back({.kind = entry.kind,
                                  .can_replace = summary.health == Health::kReady,
-                                 .counts_for_quorum = summary.is_current && !summary.stop_kind,
+                                 .counts_for_quorum = counts_for_quorum(peers, entry.id, stopping_nodes),
                                  .routers = routing.ready_routers});
     }
   }
-  return check_stop(leaving_node, remaining_nodes, peers.count_nodes([](NodeId /*node*/) { return true; }));
+  return check_stop(leaving_node, remaining_nodes, count_roster_nodes(peers));
 }
 
 }  // namespace seawall::replication

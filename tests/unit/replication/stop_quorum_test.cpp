@@ -27,6 +27,11 @@ class StopQuorumTest : public testing::Test {
     return cluster.run_request(
         0, [id](Replica& replica, RequestId request, Instant now) { replica.remove_node(request, id, now); });
   }
+  RequestResult add_filter(NodeId id) {
+    const RosterEntry entry = *TestCluster(3, id - 2).options.roster.find_node(id);
+    return cluster.run_request(
+        0, [&](Replica& replica, RequestId request, Instant now) { replica.put_node(request, entry, now); });
+  }
   void restart_with_filters(size_t filter_count) {
     cluster.nodes.clear();
     cluster.options.roster = TestCluster(3, filter_count).options.roster;
@@ -145,6 +150,22 @@ TEST_F(StopQuorumTest, RemovalNeedsTheQuorumOfTheRosterWithoutTheNode) {
   ASSERT_EQ(remove_node(5).outcome, RequestOutcome::kSucceeded);
   EXPECT_FALSE(request_stop(4));
   EXPECT_EQ(cluster.run_request(4, start_removal).outcome, RequestOutcome::kSucceeded);
+}
+
+TEST_F(StopQuorumTest, AdditionNeedsTheActivationQuorumOfTheLargerRoster) {
+  for (const NodeId id : {2, 5}) cluster.kill_node(id);
+  cluster.run_for(1s);
+  EXPECT_THAT(add_filter(6).message, testing::HasSubstr("2 of 4 filters running, too few to change the rules"));
+  ASSERT_EQ(remove_node(5).outcome, RequestOutcome::kSucceeded);
+  EXPECT_EQ(add_filter(6).outcome, RequestOutcome::kSucceeded);
+}
+
+TEST_F(StopQuorumTest, AdditionNeedsTheInsertQuorumOfTheLargerRoster) {
+  restart_with_filters(4);
+  for (const NodeId id : {2, 5, 6}) cluster.kill_node(id);
+  cluster.run_for(1s);
+  EXPECT_THAT(add_filter(7).message, testing::HasSubstr("2 of 5 filters running, too few to establish sessions"));
+  EXPECT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
 }
 
 TEST_F(StopQuorumTest, DrainedFilterThatTheQuorumNeedsIsNotRemoved) {
