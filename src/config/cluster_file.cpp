@@ -1,3 +1,5 @@
+#include "config/cluster_file.h"
+
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
@@ -122,6 +124,8 @@ ClusterConfig read_cluster(const TomlTable& root) {
   return config;
 }
 
+}  // namespace
+
 std::string remove_new_key_prefixes(const std::string& text) {
   std::vector<absl::string_view> lines = absl::StrSplit(text, '\n');
   for (absl::string_view& line : lines) {
@@ -130,8 +134,6 @@ std::string remove_new_key_prefixes(const std::string& text) {
   }
   return absl::StrJoin(lines, "\n");
 }
-
-}  // namespace
 
 ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   const TomlDocument document = TomlDocument::parse(remove_new_key_prefixes(read_text_file(path)), path.string());

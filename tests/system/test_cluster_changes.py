@@ -12,7 +12,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from local_cluster import SEAWALL, LocalCluster, wait_until
+from local_cluster import SEAWALL, LocalCluster, pause_process, wait_until
 from probe_network import Network
 
 
@@ -182,7 +182,25 @@ def test_the_last_bypassed_filter_without_a_table_refuses_a_drain(create_cluster
     assert cluster.get_nodes()["filter-1"]["state"] == "degraded"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a forced drain forces every later stop")
+def test_the_last_filter_stays_drained_and_running_after_a_forced_drain_and_an_unforced_stop(
+    create_cluster: Callable[..., LocalCluster],
+) -> None:
+    cluster = create_cluster("--filters", 1).start()
+    cluster.run("drain", "filter-1", "--force")
+    assert "no ready filter" in cluster.send_admin_request("filter-1", "POST", "/v1/stop")[1]
+    assert cluster.get_nodes()["filter-1"]["is_draining"]
+
+
+def test_up_restarts_a_node_that_was_replaced_while_paused(cluster: LocalCluster) -> None:
+    pid = cluster.get_nodes()["filter-2"]["pid"]
+    pause_process(pid)
+    wait_until(lambda: not all(peer["is_reachable"] for peer in cluster.get_nodes()["tracker-1"]["peers"]))
+    cluster.run("cluster", "replace", "filter-2", "--address", "127.0.3.1", "--second-address", "127.0.3.2")
+    os.kill(pid, signal.SIGCONT)
+    wait_until(lambda: cluster.get_nodes()["filter-2"]["state"] == "ready")
+    assert not Path(f"/proc/{pid}").exists()
+
+
 def test_a_stop_after_a_forced_drain_keeps_the_quorum(create_cluster: Callable[..., LocalCluster]) -> None:
     cluster = create_cluster()
     cluster.start_nodes(*cluster.get_nodes())
@@ -196,7 +214,6 @@ def test_a_stop_after_a_forced_drain_keeps_the_quorum(create_cluster: Callable[.
     assert cluster.processes["tracker-2"].poll() is None
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="an addition does not check the larger roster's quorum")
 def test_a_filter_is_not_added_if_that_ends_rule_changes(create_cluster: Callable[..., LocalCluster]) -> None:
     cluster = create_cluster("--filters", 3)
     cluster.start_nodes(*cluster.get_nodes())

@@ -172,6 +172,7 @@ def test_skipped_and_added_nodes_get_the_new_build(create_cluster: Callable[...,
     assert count_builds(cluster) == 2
     cluster.run("upgrade", "--resume", *NO_SETTLING)
     assert count_builds(cluster) == 1
+    assert "nothing to resume" in cluster.run("upgrade", "--resume", expected_exit_code=1).stderr
     cluster.run("cluster", "add", "filter-4", "--role", "filter")
     cluster.wait_until_ready()
     assert count_builds(cluster) == 1

@@ -10,6 +10,8 @@
 #include <regex>
 #include <span>
 
+#include "config/cluster_file.h"
+
 namespace seawall {
 namespace {
 
@@ -27,20 +29,39 @@ bool is_node_header(const std::string& line) {
   return std::regex_search(line, kHeader, std::regex_constants::match_continuous);
 }
 
+/// Each line keeps its line ending.
+Lines split_lines(const std::string& text) {
+  Lines lines = absl::StrSplit(text, '\n');
+  for (std::string& line : std::span(lines).first(lines.size() - 1)) line += '\n';
+  return lines;
+}
+
+/// A line that `file_lines` has only with kNewKeyPrefix gets that prefix too.
+std::string format_table(const NodeConfig& node, const Lines& file_lines, const std::string& line_ending) {
+  Lines lines = split_lines(absl::StrReplaceAll(format_node_config(node), {{"\n", line_ending}}));
+  for (std::string& line : lines) {
+    const auto has_content = [&](const std::string& other) { return remove_new_key_prefixes(other) == line; };
+    if (!line.empty() && std::ranges::any_of(file_lines, has_content) && std::ranges::count(file_lines, line) == 0)
+      line.insert(0, kNewKeyPrefix);
+  }
+  return absl::StrJoin(lines, "");
+}
+
 }  // namespace
 
 std::string edit_node_table(std::string_view text, std::string_view name, const std::optional<NodeConfig>& node) {
   const std::string original(text);
   const std::string line_ending = absl::StrContains(original, "\r\n") ? "\r\n" : "\n";
-  const std::string table = node ? absl::StrReplaceAll(format_node_config(*node), {{"\n", line_ending}}) : "";
-  Lines lines = absl::StrSplit(original, '\n');
-  for (std::string& line : std::span(lines).first(lines.size() - 1)) line += '\n';
-  for (auto first = lines.begin(); first != lines.end(); ++first) {
+  const Lines lines = split_lines(original);
+  const Lines contents = split_lines(remove_new_key_prefixes(original));  // Parallel to `lines`.
+  const std::string table = node ? format_table(*node, lines, line_ending) : "";
+  for (auto first = contents.begin(); first != contents.end(); ++first) {
     if (!is_node_header(*first)) continue;
-    auto last = std::find_if(first + 1, lines.end(), is_table_header);
+    auto last = std::find_if(first + 1, contents.end(), is_table_header);
     while (is_comment_or_empty(*(last - 1))) --last;  // Trailing comments describe the next table.
     if (parse_node_config(absl::StrJoin(first, last, "")).name != name) continue;
-    return absl::StrJoin(lines.begin(), first, "") + table + absl::StrJoin(last, lines.end(), "");
+    return absl::StrJoin(lines.begin(), lines.begin() + (first - contents.begin()), "") + table +
+           absl::StrJoin(lines.begin() + (last - contents.begin()), lines.end(), "");
   }
   return node ? original + line_ending + table : original;
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <nlohmann/json.hpp>
 #include <set>
 
 #include "base/file.h"
@@ -187,6 +188,12 @@ void RollingUpgrade::require_spare_nodes() const {
   }
 }
 
+bool RollingUpgrade::is_plan_complete(UpgradePlan plan) const {
+  if (plan.is_final_check_due || !plan.is_finished()) return false;
+  reconcile_plan(plan, fetch_nodes_with_progress());
+  return plan.is_finished();
+}
+
 void RollingUpgrade::require_suitable_builds(UpgradePlan plan) const {
   const NodeStatuses nodes = fetch_nodes_with_progress();
   reconcile_plan(plan, nodes);
@@ -202,24 +209,26 @@ void RollingUpgrade::require_readable_rules(const UpgradePlan& plan, const NodeS
   }
 }
 
-void RollingUpgrade::require_readable_rules(const UpgradeStep& step, const NodeStatuses& nodes) const {
+std::optional<std::string> RollingUpgrade::find_rule_problem(const UpgradeStep& step, const NodeStatuses& nodes) const {
   // A node whose stored set is outdated fetches the active one.
   const auto ready_node = std::ranges::find_if(nodes, &NodeStatus::is_ready);
-  const std::optional<std::string> problem =
-      ready_node == nodes.end() ? check_stored_rules(directory_, cluster_.cluster_id, step, policy_.ready_timeout)
-                                : check_active_rules(directory_, {cluster_.get_node(ready_node->name), secrets_}, step,
-                                                     policy_.ready_timeout);
+  return ready_node == nodes.end() ? check_stored_rules(directory_, cluster_.cluster_id, step, policy_.ready_timeout)
+                                   : check_active_rules(directory_, {cluster_.get_node(ready_node->name), secrets_},
+                                                        step, policy_.ready_timeout);
+}
+
+void RollingUpgrade::require_readable_rules(const UpgradeStep& step, const NodeStatuses& nodes) const {
+  const std::optional<std::string> problem = find_rule_problem(step, nodes);
   if (!problem) return;
   if (get_status(nodes, step.name).is_ready()) throw Error("{}; remove that first", *problem);
   if (!policy_.is_forced) {
     throw Error(
         "{}. Remove that first, or name a build that reads it with `--rollback --binary PROGRAM`. With --force a node "
-        "that cannot read the rules starts without them: existing sessions pass, but a push then discards the listed "
-        "servers",
+        "that cannot read the rules starts without them, and if no filter is then in service, the filters are "
+        "bypassed: every packet passes",
         *problem);
   }
-  print_progress(
-      fmt::format("{}; if {} starts without rules, a push would discard the listed servers", *problem, step.name));
+  print_progress(fmt::format("{}; {} may start without rules", *problem, step.name));
 }
 
 void RollingUpgrade::require_restart_method(const UpgradePlan& plan) const {
@@ -334,6 +343,7 @@ void RollingUpgrade::restore_failed_nodes(UpgradePlan& plan) const {
   if (is_quorum_possible && !wait_for_quorum(has_restarted_voter ? policy_.ready_timeout : kHealthTimeout)) {
     restart_nodes([](const NodeStatus& node) { return node.is_voter; });
   }
+  if (policy_.is_forced) bypass_filters_without_rules(plan);
   for (UpgradeStep* step : restarted) finish_step(plan, *step);
   // Such filters still forward sessions, so each must be back before the next one stops.
   for (UpgradeStep& step : plan.steps) {
@@ -343,6 +353,28 @@ void RollingUpgrade::restore_failed_nodes(UpgradePlan& plan) const {
     start_step(plan, step, nodes, DrainOverride::kAll);
     finish_step(plan, step);
   }
+}
+
+void RollingUpgrade::bypass_filters_without_rules(const UpgradePlan& plan) const {
+  const NodeStatuses nodes = fetch_nodes_with_progress();
+  if (std::ranges::any_of(nodes,
+                          [](const NodeStatus& node) { return node.role == Role::kFilter && node.is_in_service(); }))
+    return;
+  std::vector<std::string> names;
+  for (const UpgradeStep& step : plan.steps) {
+    if (!step.is_due()) continue;
+    const NodeStatus& node = get_status(nodes, step.name);
+    if (node.role != Role::kFilter || node.build != step.build || node.rule_version != 0 ||
+        !find_rule_problem(step, nodes))
+      continue;
+    AdminClient(cluster_.get_node(step.name), secrets_).post_json("/v1/bypass", {{"enabled", true}}, kStatusTimeout);
+    names.push_back(step.name);
+  }
+  if (names.empty()) return;
+  throw Error(
+      "no filter can read the rules, so the bypass is on at {}, and every packet passes unfiltered. Restore the rules "
+      "with `seawall upgrade --rollback --force --binary PROGRAM`, and then run `seawall bypass off --all`",
+      fmt::join(names, ", "));
 }
 
 bool RollingUpgrade::wait_for_quorum(Duration timeout) const {

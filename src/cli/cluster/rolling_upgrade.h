@@ -34,6 +34,9 @@ class RollingUpgrade {
   /// program of `plan` for the rule set. Changes nothing.
   void require_suitable_builds(UpgradePlan plan) const;
 
+  /// Returns true if `plan` has passed its final check, and no node has to restart for it.
+  bool is_plan_complete(UpgradePlan plan) const;
+
   /// Throws an Error unless `plan` has a restart command, or `seawall up` runs here and the plan's programs exist.
   void require_restart_method(const UpgradePlan& plan) const;
 
@@ -53,7 +56,10 @@ class RollingUpgrade {
   /// be ready. The policy can force the step of a node that is not ready.
   void require_readable_rules(const UpgradeStep& step, const NodeStatuses& nodes) const;
   void require_readable_rules(const UpgradePlan& plan, const NodeStatuses& nodes) const;
+  std::optional<std::string> find_rule_problem(const UpgradeStep& step, const NodeStatuses& nodes) const;
   void restore_failed_nodes(UpgradePlan& plan) const;
+  /// A filter without rules is `down`. If forced steps have left only such filters, bypasses them and throws an Error.
+  void bypass_filters_without_rules(const UpgradePlan& plan) const;
   bool wait_for_quorum(Duration timeout) const;
   /// `nodes` is the current status of the cluster.
   void start_step(UpgradePlan& plan, UpgradeStep& step, const NodeStatuses& nodes, DrainOverride drain_override) const;

@@ -104,6 +104,8 @@ class Supervisor {
   struct Process {
     Role role = Role::kFilter;
     bool is_configured = true;
+    Endpoint configured_address;  ///< The peer address in cluster.toml.
+    Endpoint started_address;     ///< The same when `pid` was started.
     bool has_failed_stop = false;
     bool was_killed = false;  ///< By stop_nodes.
     pid_t pid = 0;
@@ -122,6 +124,7 @@ class Supervisor {
     for (const NodeConfig& node : config.nodes) {
       processes_[node.name].role = node.role;
       processes_[node.name].is_configured = true;
+      processes_[node.name].configured_address = node.peer_address;
     }
   }
 
@@ -134,7 +137,8 @@ class Supervisor {
       print_progress(fmt::format("keeping the current nodes: {}", error.what()));
     }
     for (const auto& [name, process] : processes_) {
-      if (process.pid != 0 && !process.is_configured) kill(process.pid, SIGTERM);
+      const bool is_superseded = !process.is_configured || process.started_address != process.configured_address;
+      if (process.pid != 0 && is_superseded) kill(process.pid, SIGTERM);
     }
   }
 
@@ -155,6 +159,7 @@ class Supervisor {
     const std::string role(to_string(process.role));
     const FileDescriptor log(open(get_run_path(name, "log").c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0640));
     process.start_time = read_clock();
+    process.started_address = process.configured_address;
     if (!process.memory) process.memory.emplace();
     const pid_t pid = fork();
     if (pid == 0) {

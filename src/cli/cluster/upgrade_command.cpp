@@ -72,6 +72,12 @@ UpgradePlan choose_plan(const CommonOptions& common, const UpgradeOptions& optio
     throw Error("the upgrade used --restart-command, so --binary cannot roll it back");
   }
   if (options.is_rollback && !saved->is_rollback) return make_rollback_plan(*saved, options.restart_command);
+  if (options.is_resuming && upgrade.is_plan_complete(*saved)) {
+    throw Error(
+        "the last {} is complete, so there is nothing to resume. An upgrade that was refused has not begun; repeat "
+        "its command, with --skip for a dead node",
+        saved->is_rollback ? "rollback" : "upgrade");
+  }
   if (!options.restart_command.empty()) saved->restart_command = options.restart_command;
   return *saved;
 }

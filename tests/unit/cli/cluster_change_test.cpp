@@ -35,6 +35,18 @@ TEST_F(ClusterEditorTest, EditsOneTableAndKeepsCommentsAndLineEndings) {
   }
 }
 
+TEST_F(ClusterEditorTest, ALineWithTheNewKeyPrefixBelongsToItsTableAndKeepsThePrefix) {
+  const std::string site_line = "#since-0.2.0 site = \"east\"\n";
+  const std::string head = format_table(0) + site_line;
+  const std::string tail = "\n" + format_table(4) + site_line;
+  const std::string text = head + format_table(3) + site_line + tail;
+  EXPECT_EQ(edit_node_table(text, "filter-1", std::nullopt), head + tail);
+  NodeConfig changed = cluster_.nodes[3];
+  changed.site = "east";
+  const std::string table = absl::StrReplaceAll(format_node_config(changed), {{"site = \"east\"\n", site_line}});
+  EXPECT_EQ(edit_node_table(text, "filter-1", changed), head + table + tail);
+}
+
 TEST_F(ClusterEditorTest, ANewLoopbackNodeDoesNotReuseARemovedId) {
   cluster_.nodes.erase(cluster_.nodes.begin() + 3);
   EXPECT_EQ(make_new_node(cluster_, "extra", Role::kFilter, std::nullopt),
