@@ -62,16 +62,14 @@ std::vector<std::span<const Server>> resolve_identifiers(const Spec& spec, std::
   return results;
 }
 
-/// Returns the service of `listed` with the ports of `service`, or else the narrowest that contains its one port, or
-/// null.
+/// Returns the narrowest service of `listed` that contains all ports of `service`, or null.
 const Service* find_listed_service(std::span<const Server> listed, const Service& service) {
   const auto get_width = [](const Service& other) { return other.ports.last - other.ports.first; };
   const Service* best = nullptr;
   for (const Server& server : listed) {
     for (const Service& other : server.policy->services) {
-      const bool is_match =
-          other.transport == service.transport &&
-          (other.ports == service.ports || (get_width(service) == 0 && other.ports.contains(service.ports.first)));
+      const bool is_match = other.transport == service.transport && other.ports.contains(service.ports.first) &&
+                            other.ports.contains(service.ports.last);
       if (is_match && (best == nullptr || get_width(other) < get_width(*best))) best = &other;
     }
   }

@@ -289,8 +289,8 @@ class RowMerger {
     if (!limits.empty()) policy.limits_name = limits_names_.resolve_name(limits);
     policy.services = read_services(layout_, row, address_ports, bare_ports);
     for (Service& service : policy.services) service.profile_name = profile_names_.resolve_name(service.profile_name);
-    server.policy = normalize_policy(std::move(policy));
-    validator_.validate_policy(server.policy);
+    server.policy = normalize_policy(policy);
+    join_and_validate_policy(std::move(policy));
     return server;
   }
 
@@ -305,9 +305,15 @@ class RowMerger {
                   quote_value(earlier.policy->limits_name), quote_value(limits_name));
     }
     std::ranges::copy(earlier.policy->services, std::back_inserter(policy.services));
+    server.policy = join_and_validate_policy(std::move(policy));
+  }
+
+  /// Joins consecutive ports if there are too many, as the primary will.
+  SharedPolicy join_and_validate_policy(Policy policy) const {
     if (policy.services.size() > kServiceCountMax) policy.services = merge_services(std::move(policy.services));
-    server.policy = normalize_policy(std::move(policy));
-    validator_.validate_policy(server.policy);
+    const SharedPolicy joined = normalize_policy(std::move(policy));
+    validator_.validate_policy(joined);
+    return joined;
   }
 
   const Layout& layout_;

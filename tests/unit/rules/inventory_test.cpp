@@ -1,7 +1,6 @@
 #include "rules/formats/inventory.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <nlohmann/json.hpp>
 
@@ -99,14 +98,14 @@ TEST(Inventory, TransferredServerKeepsTheProfileAndTimeoutOfItsPorts) {
             make_spec(R"({address = "192.0.2.2", name = "a", services = ["udp/27015:source@long"]})").servers);
 }
 
-// Expected to fail: a row is validated before its consecutive ports are joined.
 TEST(Inventory, JoinsTheConsecutivePortsOfOneCell) {
   std::string text = "ip,ports\n192.0.2.1,";
   for (int port = 20'000; port < 20'600; ++port) text += std::to_string(port) + " ";
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(parse_inventory(text, "a.csv", make_spec(kTwoServers))), "parse_inventory");
+  const Spec spec = make_spec("");
+  EXPECT_EQ(import_servers(text, spec, spec),
+            make_spec("{address = '192.0.2.1', services = ['tcp/20000-20599', 'udp/20000-20599']}").servers);
 }
 
-// Expected to fail: a range keeps no setting of the joined range that contains it.
 TEST(Inventory, SecondImportKeepsTheProfileOfJoinedRanges) {
   Spec spec = make_spec("{address = '192.0.2.1', services = ['udp/1000-1001:source', 'udp/1002-1003:source']}");
   std::string text = "ip,ports\n";
@@ -114,7 +113,7 @@ TEST(Inventory, SecondImportKeepsTheProfileOfJoinedRanges) {
     text += "192.0.2.1," + std::to_string(port) + "-" + std::to_string(port + 1) + "\n";
   spec.servers = import_servers(text, spec, spec);
   const std::vector<Server> reimported = import_servers(text, spec, spec);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reimported, spec.servers), "reimported");
+  EXPECT_EQ(reimported, spec.servers);
 }
 
 TEST(Inventory, RequestStatesOnceThatAllPortsKeepTheirSettings) {
