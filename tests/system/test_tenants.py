@@ -271,6 +271,21 @@ def test_the_next_customer_of_a_port_sees_only_later_sessions(site: Site) -> Non
     assert site.put_rules("bolt-1", BOLT_RULES) == 200
 
 
+def test_a_node_that_is_cut_off_does_not_call_an_unknown_token_wrong(site: Site) -> None:
+    token = f"swt_created-meanwhile_{'0' * 64}"
+    pids = [site.cluster.processes[name].pid for name in TRACKERS]
+    try:
+        for pid in pids:
+            pause_process(pid)
+        time.sleep(1)  # The documented bound.
+        assert site.send_request("GET", "/v1/token", token=token, node="filter-1")[0] == 503
+    finally:
+        for name in TRACKERS:
+            site.cluster.processes[name].send_signal(signal.SIGCONT)
+        site.cluster.wait_until_ready()
+    assert site.send_request("GET", "/v1/token", token=token, node="filter-1")[0] == 401
+
+
 def test_a_revocation_holds_everywhere_and_survives_a_rollback_and_a_restart(site: Site) -> None:
     cluster = site.cluster
 

@@ -5,6 +5,7 @@
 #include <sodium.h>
 
 #include <ctime>
+#include <mutex>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -129,8 +130,15 @@ std::string_view get_scope_name(Scope scope) {
 }  // namespace
 
 std::optional<Principal> find_token_principal(AdminApi& api, std::string_view text) {
-  // The first look-up keeps a client without a token off the replication thread.
-  if (!text.starts_with(kTokenPrefix) || !find_running_token(api, text)) return std::nullopt;
+  if (!text.starts_with(kTokenPrefix)) return std::nullopt;
+  // Clients without a known token reach the replication thread only while the node is not ready, and one at a time.
+  static std::mutex unknown_token_mutex;
+  std::unique_lock lock(unknown_token_mutex, std::defer_lock);
+  if (!find_running_token(api, text)) {
+    if (api.get_context().get_health(read_clock()) == Health::kReady) return std::nullopt;
+    if (!lock.try_lock())
+      throw HttpError(kHttpUnavailable, "this node is not ready, so it may lack the token; ask another node");
+  }
   wait_for_revocations(api);
   const std::optional<rules::ApiToken> token = find_running_token(api, text);
   if (!token) return std::nullopt;
