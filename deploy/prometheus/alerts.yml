@@ -193,10 +193,11 @@ groups:
         annotations:
           summary: "The session table is {{ $value | humanizePercentage }} full"
           runbook: docs/monitoring.md#seawalltablefilling
+      # Nodes are scraped at different times, so each is compared with a version that is older than its sample.
       - alert: SeawallRuleVersionsDiffer
         expr: >-
           min without (stage) (seawall_rule_version)
-          < on (job) group_left max by (job) (seawall_rule_version{stage="active"})
+          < on (job) group_left max by (job) (min_over_time(seawall_rule_version{stage="active"}[1m]))
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -100,6 +100,17 @@ def test_a_few_lost_packets_raise_no_alert(tmp_path):
     run_promtool_test(tmp_path, scrapes, [(11, rule["alert"], 0) for rule in RULES])
 
 
+def test_frequent_edits_between_the_scrapes_of_two_nodes_raise_no_alert(tmp_path):
+    scrapes = [
+        {
+            f'seawall_rule_version{{job="seawall",node="filter-{number}",stage="active"}}': str(10 * index + number)
+            for number in (1, 2)
+        }
+        for index in range(20)
+    ]
+    run_promtool_test(tmp_path, scrapes, [(19, "SeawallRuleVersionsDiffer", 0)])
+
+
 def test_an_outage_is_critical():
     severities = {rule["alert"]: rule["labels"]["severity"] for rule in RULES}
     for fault in (faults.pause_every_node, faults.stop_router, faults.break_next_hop):

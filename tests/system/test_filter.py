@@ -183,7 +183,9 @@ def test_coverage_lists_a_server_with_its_own_mode_separately(router: Network, p
     router.cluster.run("rules", "mode", SERVER, "observe")
     with repeat_in_background(lambda: router.send_to_first_filter(JOIN), 0.02):
         result = router.cluster.run("coverage", "--duration", "6s", "--json", expected_exit_code=1)
-    (row,) = json.loads(result.stdout)["prefixes"]
+    *other_rows, row = json.loads(result.stdout)["prefixes"]
+    expected_rows = [("198.51.100.0/24", False)] if prefix_mode == "bypass" else []
+    assert [(other["prefix"], other["conclusive"]) for other in other_rows] == expected_rows
     assert (row["prefix"].removesuffix("/32"), row["mode"], row["uncovered_flows"]) == (SERVER, "observe", 1)
 
 

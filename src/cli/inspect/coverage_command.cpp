@@ -34,7 +34,8 @@ nlohmann::ordered_json build_report(const filter::CoverageReport& coverage, cons
   for (const auto& [prefix, flows] : coverage.get_prefixes()) {
     // Only a complete sample shows that a prefix has no flows.
     const bool is_selected = selection ? rules::contains_prefix(*selection, prefix) : request.server.empty();
-    const bool may_have_flows = is_selected && flows.period > 1 && flows.mode == rules::Mode::kObserve;
+    const bool may_have_flows = is_selected && (flows.mode == rules::Mode::kBypass ||
+                                                (flows.period > 1 && flows.mode == rules::Mode::kObserve));
     if (flows.sampled_flow_count == 0 && !may_have_flows) continue;
     const bool is_prefix_safe = has_all_filters && flows.is_safe_to_enforce();
     is_safe = is_safe && is_prefix_safe;
@@ -111,6 +112,11 @@ void run_coverage(const CommonOptions& common, const SampleRequest& request) {
   if (!site.omitted_filter_names.empty()) {
     throw Error("coverage is unknown without the flows of {}; repeat without --filter",
                 fmt::join(site.omitted_filter_names, ", "));
+  }
+  for (const auto& prefix : report["prefixes"]) {
+    if (prefix["mode"] != format_enum(rules::Mode::kBypass, rules::kModeNames)) continue;
+    throw Error("coverage is unknown for {}, whose mode is bypass; observe it first, or select others with --address",
+                prefix["prefix"].get<std::string>());
   }
   if (!report["safe"].get<bool>()) {
     throw Error(

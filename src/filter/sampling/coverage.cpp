@@ -74,14 +74,10 @@ bool PrefixCoverage::is_safe_to_enforce() const {
 }
 
 CoverageReport::CoverageReport(const rules::RuleSet& rules) : rules_(rules) {
-  for (const rules::ProtectedPrefix& entry : rules.get_spec().protected_prefixes) {
-    if (entry.mode != rules::Mode::kBypass) prefixes_[entry.prefix].mode = entry.mode;
-  }
-  for (const rules::ServerMode& entry : rules.get_spec().modes) {
-    const Prefix host = rules::make_host_prefix(entry.address);
-    prefixes_[host].mode = entry.mode;
-    if (entry.mode == rules::Mode::kBypass) prefixes_.erase(host);
-  }
+  for (const rules::ProtectedPrefix& entry : rules.get_spec().protected_prefixes)
+    prefixes_[entry.prefix].mode = entry.mode;
+  for (const rules::ServerMode& entry : rules.get_spec().modes)
+    prefixes_[rules::make_host_prefix(entry.address)].mode = entry.mode;
 }
 
 PrefixCoverage* CoverageReport::find_coverage(const Address& address) {

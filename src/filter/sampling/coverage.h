@@ -53,7 +53,7 @@ class CoverageReport {
   /// Adds what one filter sampled by flow.
   void add_samples(std::span<const Sample> samples);
 
-  /// An address that has a mode of its own is a prefix of its own. Omits the prefixes in bypass mode.
+  /// An address that has a mode of its own is a prefix of its own. One in bypass mode has no flows.
   const std::map<Prefix, PrefixCoverage>& get_prefixes() const { return prefixes_; }
 
  private:

@@ -56,16 +56,19 @@ void PrefixTraffic::read_samples(const rules::RuleSet* rules, uint64_t loss_coun
   if (rules == nullptr) return;  // The readings end, and the next one is not consecutive.
 
   attacks::PrefixNamer prefix_namer(*rules);
-  absl::flat_hash_map<const rules::CompiledPrefix*, Counts::mapped_type*> counts_by_prefix;
+  absl::flat_hash_map<const rules::CompiledPrefix*, Counts::value_type*> counts_by_prefix;
   for (const AddressSampler::Sample& sample : samples) {
     reading.period = std::max<uint32_t>(reading.period, sample.period);
     const rules::CompiledPrefix* prefix = rules->find_prefix(sample.destination);
     if (!sample.has_ports() || prefix == nullptr || !sample.is_from_internet(*rules)) continue;
     const bool is_undiverted = role_ == Role::kTracker && prefix_namer.find_entry(sample.destination)->is_on_demand &&
                                !(is_diverted && is_diverted(sample.destination));
-    Counts::mapped_type*& counts = counts_by_prefix[prefix];
-    if (counts == nullptr) counts = &reading.counts[find_label(*rules, sample.destination)];
-    counts->at(static_cast<size_t>(is_undiverted ? TrafficStage::kUndiverted : sample.stage)) += sample.packet_count;
+    Counts::value_type*& entry = counts_by_prefix[prefix];
+    if (entry == nullptr) entry = &*reading.counts.try_emplace(find_label(*rules, sample.destination)).first;
+    const TrafficStage stage = is_undiverted ? TrafficStage::kUndiverted : sample.stage;
+    entry->second.at(static_cast<size_t>(stage)) += sample.packet_count;
+    if (stage == TrafficStage::kTapped)
+      reading.tapped_counts[entry->first][sample.mirror_source] += sample.packet_count;
   }
 
   Counts totals;
@@ -95,6 +98,7 @@ nlohmann::json PrefixTraffic::format_windows(Instant now) const {
     uint32_t period = 1;
     replication::NodeSet used_nodes;
     std::map<std::string_view, Counts> sums{{"inner", {}}, {"outer", {}}};
+    std::map<std::string, std::map<std::string, uint64_t>> tapped_sums;
     for (const Reading& reading : readings_) {
       if (reading.end < outer_start) continue;
       period = std::max(period, reading.period);
@@ -106,8 +110,13 @@ nlohmann::json PrefixTraffic::format_windows(Instant now) const {
           std::ranges::transform(sum[label], counts, sum[label].begin(), std::plus());
         }
       }
+      if (!is_inner) continue;
+      for (const auto& [label, counts] : reading.tapped_counts) {
+        for (const auto& [source, count] : counts) tapped_sums[label][to_string(source)] += count;
+      }
     }
     nlohmann::json& window = windows[std::to_string(length.count())] = {{"period", period}};
+    if (!tapped_sums.empty()) window["inner_tapped"] = tapped_sums;
     for (size_t id = 0; id < used_nodes.size(); ++id) {
       if (used_nodes[id]) window["used_ids"].push_back(id);
     }

@@ -39,7 +39,8 @@ class PrefixTraffic {
   // Any thread may call these.
 
   /// Returns, by the length in seconds of each complete window, {"period": the most packets that a sample stood for,
-  /// "used_ids": the union of `used_nodes`, "inner": {PREFIX: {STAGE: packets}}, "outer": the same}.
+  /// "used_ids": the union of `used_nodes`, "inner": {PREFIX: {STAGE: packets}}, "outer": the same}. If there are
+  /// tapped packets, "inner_tapped" is {PREFIX: {SOURCE: packets}}, by Sample::mirror_source.
   nlohmann::json format_windows(Instant now) const;
   /// Returns the totals, for the metrics.
   std::vector<NamedValue> list_counters() const;
@@ -52,6 +53,7 @@ class PrefixTraffic {
     uint32_t period = 1;
     replication::NodeSet used_nodes;
     Counts counts;
+    std::map<std::string, std::map<Address, uint64_t>> tapped_counts;  ///< By prefix and mirror source.
   };
 
   Role role_;

@@ -27,6 +27,14 @@ struct PrefixCounts {
   Bounds mirrored;
   Bounds tapped;
   Bounds undiverted;  ///< Around the start and the end of a diversion, the filters have some of these too.
+  /// By the sender of a GRE mirror, the largest inner count of one tracker. All taps count as one sender.
+  std::map<std::string, double> tapped_by_source;
+
+  double count_mirrored_min() const {
+    double tapped_count = 0;
+    for (const auto& [source, count] : tapped_by_source) tapped_count += count;
+    return std::max({mirrored.lower, tapped.lower, tapped_count});
+  }
 };
 
 /// The counts of all nodes in the window of one length.
@@ -53,6 +61,13 @@ struct Window {
         const double tapped = stages.value("tapped", 0.0);
         counts.tapped.*bound =
             bound == &Bounds::lower ? std::max(counts.tapped.lower, tapped) : counts.tapped.upper + tapped;
+      }
+    }
+    const json inner_tapped = window.value("inner_tapped", json::object());
+    for (const auto& [prefix, counts] : inner_tapped.items()) {
+      for (const auto& [source, count] : counts.items()) {
+        double& count_max = prefixes[prefix].tapped_by_source[source];
+        count_max = std::max(count_max, count.get<double>());
       }
     }
   }
@@ -105,9 +120,8 @@ TrafficComparison compare_traffic(const json& nodes) {
     for (const auto& [prefix, counts] : window.prefixes) {
       received_count += counts.received.upper;
       if (has_all_filters) {
-        const double share =
-            Window::compute_missing_share(std::max(counts.mirrored.lower, counts.tapped.lower), window.tracker_period,
-                                          counts.received.upper, window.filter_period);
+        const double share = Window::compute_missing_share(counts.count_mirrored_min(), window.tracker_period,
+                                                           counts.received.upper, window.filter_period);
         has_unfiltered_prefix |= share > 0;
         add_mismatch(result.unfiltered, {prefix, share, length});
       }

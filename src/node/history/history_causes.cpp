@@ -37,10 +37,11 @@ constexpr const char* kMode = "mode";
 /// The event of such a rule describes it completely, except for its protocols.
 bool is_recorded_block(const Rule& rule) {
   const rules::Match& match = rule.match;
-  return rules::is_timed_block(rule) &&
-         match ==
-             rules::Match{
-                 {match.source.prefixes}, {match.destination.prefixes}, match.protocols, {}, match.destination_ports};
+  return rules::is_timed_block(rule) && match == rules::Match{{match.source.prefixes},
+                                                              {match.destination.prefixes},
+                                                              match.protocols,
+                                                              match.source_ports,
+                                                              match.destination_ports};
 }
 
 /// kBlock or kMode, and the description in its events.
@@ -137,6 +138,8 @@ Rule parse_block(const std::string& description) {
     rule.match.destination.prefixes.push_back(parse_prefix(text));
   for (const std::string& text : get_texts("destination_port"))
     rule.match.destination_ports.push_back(rules::parse_range(text, UINT16_MAX));
+  for (const std::string& text : block.value("source_port", std::vector<std::string>()))
+    rule.match.source_ports.push_back(rules::parse_range(text, UINT16_MAX));
   return rule;
 }
 
@@ -169,11 +172,20 @@ const char* find_cause_kind(const Rule& rule) {
   return rule.rate_limit ? "rate_limit" : nullptr;
 }
 
-std::string describe_drops(const Rule& rule) {
-  std::string text = fmt::format("the rule {} drops {}", rule.name,
-                                 rules::keep_tuple_conditions(rule.match) == rule.match
-                                     ? "every packet"
-                                     : "the packets that meet its other conditions");
+/// Names each condition on the protocol and the ports that only some packets of `flows` may meet.
+std::string describe_drops(const Rule& rule, const SessionSelector& flows) {
+  const rules::Match& match = rule.match;
+  std::string text = fmt::format(
+      "the rule {} drops {}", rule.name,
+      rules::keep_tuple_conditions(match) == match ? "every packet" : "the packets that meet its other conditions");
+  const auto add_condition = [&](std::string_view label, const std::vector<Range>& ranges, auto format_range) {
+    std::vector<std::string> texts;
+    std::ranges::transform(ranges, std::back_inserter(texts), format_range);
+    if (!texts.empty()) text += fmt::format(" {} {}", label, fmt::join(texts, " or "));
+  };
+  if (!flows.transport) add_condition("of protocol", match.protocols, rules::format_protocol);
+  if (!flows.remote.port) add_condition("from port", match.source_ports, rules::format_range);
+  if (!flows.server.port) add_condition("to port", match.destination_ports, rules::format_range);
   if (rule.action != rules::Action::kBlock) text += " outside a session";
   if (rule.rate_limit) text += ", above its rate";
   if (rule.expiry_time) text += "; it was set to end at " + rules::format_utc_time(*rule.expiry_time);
@@ -237,6 +249,7 @@ class CauseFinder {
         continue;
       }
       const Rule rule = parse_block(description);
+      if (!rule.match.source_ports.empty()) recorded_kicks_.insert(description);
       const WallTime expiry_time{std::chrono::seconds(rule.expiry_time.value_or(0))};
       // This tracker missed the end if it was down then.
       add_dropping_rule({}, rule, start, end == WallTime::max() && expiry_time < now ? expiry_time : end);
@@ -253,7 +266,7 @@ class CauseFinder {
   void add_rule_set(const rules::RuleSet& rule_set, WallTime start, WallTime end) {
     const Spec& spec = rule_set.get_spec();
     for (const Rule& rule : spec.rules) {
-      if (find_cause_kind(rule) != nullptr && !is_recorded_block(rule)) add_dropping_rule(spec, rule, start, end);
+      if (find_cause_kind(rule) != nullptr && !has_events(rule)) add_dropping_rule(spec, rule, start, end);
     }
     for (const storage::SessionRecord& record : records_) {
       const SessionKey& key = record.entry.key;
@@ -316,6 +329,12 @@ class CauseFinder {
     std::optional<rules::Mode> mode;
   };
 
+  /// Earlier releases recorded no block that has a source port.
+  bool has_events(const Rule& rule) const {
+    return is_recorded_block(rule) &&
+           (rule.match.source_ports.empty() || recorded_kicks_.contains(rules::format_block_json(rule).dump()));
+  }
+
   /// The stored sets omit most edits, so their `modes` apply only to the time before the recorded ones.
   std::vector<ModePeriod> split_by_mode(const Spec& spec, const Address& server, WallTime first, WallTime last) const {
     std::vector<ModePeriod> periods;
@@ -358,7 +377,8 @@ class CauseFinder {
     const auto is_matched = [&](const SessionSelector& flows) { return can_match(spec, rule.match, flows); };
     if (is_matched(query_.selector) &&
         (flows_.empty() || !rule.match.source.matches_all() || std::ranges::any_of(flows_, is_matched))) {
-      const CauseKey key{find_cause_kind(rule), describe_destination(rule.match.destination), describe_drops(rule)};
+      const CauseKey key{find_cause_kind(rule), describe_destination(rule.match.destination),
+                         describe_drops(rule, query_.selector)};
       add_cause(key, start, end);
       if (!rule.match.source.matches_all()) source_rules_.insert(key);
     }
@@ -375,6 +395,8 @@ class CauseFinder {
   std::vector<SessionSelector> flows_;
   /// By the text of the server's address.
   std::map<std::string, std::vector<ModePeriod>> mode_periods_;
+  /// The descriptions of the recorded blocks that have a source port.
+  std::set<std::string> recorded_kicks_;
   WallTime first_list_time_ = WallTime::max();
   /// The starts and ends, also outside the query's period, each with the keys in `records_` that had the cause then.
   std::map<CauseKey, std::map<std::pair<WallTime, WallTime>, std::vector<const SessionKey*>>> periods_;

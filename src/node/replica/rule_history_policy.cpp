@@ -30,11 +30,14 @@ std::vector<RuleHistoryPolicy::Entry> RuleHistoryPolicy::select_entries(const re
   if (!previous_ || versions.policy_version > previous_version) {
     entries.emplace_back(activated, RuleHistoryKind::kMajor);
     last_major_version_ = activated.id.version;
+  } else if (versions.list_hash != list_hash_) {
+    entries.emplace_back(activated, RuleHistoryKind::kEdit);
   } else if (edit_budget_time_ + kEditInterval <= now) {
     edit_budget_time_ += kEditInterval;
     entries.emplace_back(activated, RuleHistoryKind::kEdit);
   }
   previous_ = activated;
+  list_hash_ = versions.list_hash;
   return entries;
 }
 

@@ -13,10 +13,11 @@ namespace seawall {
 struct MajorVersions {
   uint64_t policy_version = 0;
   uint64_t bulk_version = 0;
+  uint64_t list_hash = 0;  ///< Of the prefix lists, which feeds update. The log has no version for that.
 };
 
 /// Chooses the activated sets that go into the history: each new policy, the set before it or before a change of many
-/// servers, and the results of other edits up to a rate.
+/// servers, each set with other lists, and the results of other edits up to a rate.
 class RuleHistoryPolicy {
  public:
   using Entry = std::pair<replication::RuleSet, storage::RuleHistoryKind>;
@@ -26,6 +27,7 @@ class RuleHistoryPolicy {
  private:
   std::optional<replication::RuleSet> previous_;
   uint64_t last_major_version_ = 0;
+  uint64_t list_hash_ = 0;
   Instant edit_budget_time_ = Instant::min();  ///< The budget for edits has been used up to this instant.
 };
 

@@ -1,5 +1,6 @@
 #include "node/replica/rule_loader.h"
 
+#include <absl/hash/hash.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/post.hpp>
@@ -44,6 +45,15 @@ std::shared_ptr<const replication::SessionLimits> make_session_limits(
   return limits;
 }
 
+uint64_t hash_lists(const rules::Spec& spec) {
+  uint64_t hash = 0;
+  for (const auto& [name, prefixes] : spec.lists) {
+    hash = absl::HashOf(hash, name);
+    for (const Prefix& prefix : prefixes) hash = absl::HashOf(hash, prefix.address, prefix.length);
+  }
+  return hash;
+}
+
 }  // namespace
 
 RuleLoader::RuleLoader(WorkerPool& workers, size_t max_sessions, std::function<void(ReplicaTask)> post_task)
@@ -69,8 +79,9 @@ ReplicaTask RuleLoader::compile_rules(const replication::RuleSet& rule_set) {
         std::make_shared<const rules::RuleSet>(rules::decode(*rule_set.content), last_compiled_.lock().get());
     last_compiled_ = compiled;
     const rules::ChangeLog log = rules::decode_change_log(rule_set.get_change_log(), rule_set.id.version);
-    const LoadedRules loaded{
-        compiled, {log.policy_version, log.bulk_version}, rules::find_next_expiry_time(compiled->get_spec())};
+    const LoadedRules loaded{compiled,
+                             {log.policy_version, log.bulk_version, hash_lists(compiled->get_spec())},
+                             rules::find_next_expiry_time(compiled->get_spec())};
     return [this, id = rule_set.id, loaded](replication::Replica& replica, Instant /*now*/) {
       if (const auto entry = loaded_.find(id); entry != loaded_.end()) entry->second = loaded;
       replica.on_rules_loaded(id, make_session_limits(loaded.compiled, max_sessions_), "");

@@ -13,7 +13,7 @@ bool AddressSampler::Sample::is_from_internet(const rules::RuleSet& rules) const
          std::ranges::none_of(kPrivatePrefixes, [&](const Prefix& prefix) { return prefix.contains(source); });
 }
 
-void AddressSampler::store_sample(ByteView datagram, TrafficStage stage, Instant now) {
+void AddressSampler::store_sample(ByteView datagram, TrafficStage stage, const Address& mirror_source, Instant now) {
   constexpr uint32_t kPacketSizeMax = 1500;  // A tap's network card may have merged several packets into a larger one.
   const uint32_t gap = spacing_.get_gap();
   spacing_.count_sample(gap);
@@ -31,7 +31,8 @@ void AddressSampler::store_sample(ByteView datagram, TrafficStage stage, Instant
                 .packet_count = gap * segment_count * (marker ? marker->weight : 1),
                 .ip_length = packet.ip_length / segment_count,
                 .protocol = kMalformedProtocol,
-                .stage = stage};
+                .stage = stage,
+                .mirror_source = mirror_source};
   if (result == ParseResult::kOk) {
     sample.source_port = packet.source_port;
     sample.destination_port = packet.destination_port;

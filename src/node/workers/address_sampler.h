@@ -35,6 +35,8 @@ class AddressSampler {
     uint8_t flags = 0;  ///< Those of TCP. For ICMP, kIcmpErrorFlag or 0.
     Fragment fragment = Fragment::kNone;
     TrafficStage stage = TrafficStage::kNone;
+    /// With kTapped, the sender of the copy, which is unspecified for a tap.
+    Address mirror_source;
 
     bool has_ports() const {
       return (protocol == kProtocolTcp || protocol == kProtocolUdp) && fragment != Fragment::kLater;
@@ -49,13 +51,19 @@ class AddressSampler {
   /// It neither locks nor allocates.
   template <typename Function>
   void sample_batch(size_t count, Instant now, const Function& describe_packet) {
+    sample_batch(count, now, describe_packet, [](size_t /*index*/) { return Address(); });
+  }
+  /// `get_mirror_source(index)` returns Sample::mirror_source.
+  template <typename Function, typename SourceFunction>
+  void sample_batch(size_t count, Instant now, const Function& describe_packet,
+                    const SourceFunction& get_mirror_source) {
     if (now - interval_start_ >= attacks::SampleSpacing::kInterval) [[unlikely]] {
       spacing_.start_interval(now - std::exchange(interval_start_, now));
       next_index_ = spacing_.get_gap() - 1;
     }
     for (; next_index_ < count; next_index_ += spacing_.get_gap()) {
       const auto [datagram, stage] = describe_packet(next_index_);
-      store_sample(datagram, stage, now);
+      store_sample(datagram, stage, get_mirror_source(next_index_), now);
     }
     next_index_ -= count;
   }
@@ -64,7 +72,7 @@ class AddressSampler {
   const Ring& get_ring() const { return ring_; }
 
  private:
-  void store_sample(ByteView datagram, TrafficStage stage, Instant now);
+  void store_sample(ByteView datagram, TrafficStage stage, const Address& mirror_source, Instant now);
 
   attacks::SampleSpacing spacing_{500};
   size_t next_index_ = 0;  ///< In the next batch.

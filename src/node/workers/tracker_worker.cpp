@@ -197,11 +197,15 @@ void TrackerWorker::discard_outdated_output(Instant stall_start, Instant now, co
 }
 
 void TrackerWorker::process_mirror(std::span<const Datagram> datagrams, const BatchView& view, WorkerHandle& handle) {
-  mirror_sampler_.sample_batch(datagrams.size(), view.now, [&](size_t index) {
-    const Endpoint& source = *datagrams[index].source;
-    const TrafficStage stage = source.port == 0 ? TrafficStage::kTapped : TrafficStage::kMirrored;
-    return std::pair{datagrams[index].payload, is_mirror_source(*view.cluster, source) ? stage : TrafficStage::kNone};
-  });
+  mirror_sampler_.sample_batch(
+      datagrams.size(), view.now,
+      [&](size_t index) {
+        const Endpoint& source = *datagrams[index].source;
+        const TrafficStage stage = source.port == 0 ? TrafficStage::kTapped : TrafficStage::kMirrored;
+        return std::pair{datagrams[index].payload,
+                         is_mirror_source(*view.cluster, source) ? stage : TrafficStage::kNone};
+      },
+      [&](size_t index) { return datagrams[index].source->address; });
   std::array<ByteView, tracker::MirrorIntake::kBatchSizeMax> payloads;
   size_t count = 0;
   const Endpoint* source = nullptr;

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "rules/changes/overrides.h"
 #include "rules/formats/codec.h"
 #include "rules/formats/parser.h"
 #include "tests/unit/storage/storage_fixture.h"
@@ -94,6 +95,40 @@ TEST_F(HistoryCausesTest, CauseStartsWithTheFirstSessionAlthoughAnotherEndedEarl
   const nlohmann::json cause = find_causes({{}, {}, WallTime::max(), records, events}, rules).at(0);
   EXPECT_EQ(cause["kind"], "mode");
   EXPECT_EQ(cause["start"], (kFirstSecond + 10s).time_since_epoch().count());
+}
+
+TEST_F(HistoryCausesTest, NamesThePortsAndTheProtocolThatTheQueryLeavesOpen) {
+  activate_rules(nullptr,
+                 seawall::rules::parse_rules(
+                     "version = 1\nprotected = [{ prefix = '198.51.100.0/24' }]\n"
+                     "rule = [{ name = 'reflection', action = 'deny', protocol = 'udp', source_port = [19, 1900] }]",
+                     "rules.toml"),
+                 kFirstSecond);
+  EXPECT_EQ(find_causes({.until = WallTime::max()}, rules).at(0)["description"],
+            "the rule reflection drops every packet of protocol udp from port 19 or 1900 outside a session");
+}
+
+TEST_F(HistoryCausesTest, ListsAKickOnceFromItsEventsOrElseFromTheStoredSets) {
+  const std::string head = "protected = [{ prefix = '198.51.100.0/24' }]\n";
+  const Spec initial = seawall::rules::parse_rules(head + "version = 1", "rules.toml");
+  const Spec kicked = seawall::rules::parse_rules(
+      head +
+          "version = 2\nrule = [{ name = 'kick', action = 'block', source = '192.0.2.1', source_port = 1000, "
+          "until = '2023-11-14T22:14:00Z' }]",
+      "rules.toml");
+  ASSERT_TRUE(seawall::rules::is_timed_block(kicked.rules.at(0)));
+  activate_rules(nullptr, initial, kFirstSecond);
+  std::ranges::move(make_rule_events(&initial, kicked, kFirstSecond + 10s), std::back_inserter(events));
+  std::ranges::move(make_rule_events(&kicked, initial, kFirstSecond + 20s), std::back_inserter(events));
+  const nlohmann::json causes = find_causes({.until = WallTime::max(), .events = events}, rules);
+  ASSERT_EQ(causes.size(), 1);
+  EXPECT_EQ(causes[0]["end"], (kFirstSecond + 20s).time_since_epoch().count());
+
+  rules.add_to_history({.id = {2},
+                        .push_time = (kFirstSecond + 10s).time_since_epoch() / 1s,
+                        .content = std::make_shared<const Bytes>(encode(kicked))});
+  EXPECT_EQ(find_causes({.until = WallTime::max(), .events = events}, rules), causes);
+  EXPECT_EQ(find_causes({.until = WallTime::max()}, rules).size(), 1);
 }
 
 }  // namespace

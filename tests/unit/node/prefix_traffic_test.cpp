@@ -37,13 +37,15 @@ struct TestNode {
 class PrefixTrafficTest : public testing::Test {
  protected:
   void add_packets(TestNode& node, TrafficStage stage, size_t count, const char* server = kServer,
-                   const char* client = "203.0.113.9") {
+                   const char* client = "203.0.113.9", const char* mirror_source = "::") {
     const Bytes datagram = build_datagram({.source = parse_address(client),
                                            .destination = parse_address(server),
                                            .protocol = kProtocolUdp,
                                            .source_port = 40000,
                                            .destination_port = 7777});
-    node.sampler.sample_batch(count, now, [&](size_t /*index*/) { return std::pair{ByteView(datagram), stage}; });
+    node.sampler.sample_batch(
+        count, now, [&](size_t /*index*/) { return std::pair{ByteView(datagram), stage}; },
+        [&](size_t /*index*/) { return parse_address(mirror_source); });
   }
 
   /// Calls `add_traffic` once per read interval, and expects no mismatch at any time if `is_healthy`.
@@ -124,6 +126,17 @@ TEST_F(PrefixTrafficTest, AcceptsTwoTapsOnOneLinkAndInternalTraffic) {
     for (const char* client : {"10.0.0.1", kNestedServer}) add_packets(tracker, kMirrored, 150, kServer, client);
   };
   run_for(40s, add_traffic, /*is_healthy=*/true);
+}
+
+TEST_F(PrefixTrafficTest, SumsTheGreMirrorsOfTwoSwitchesButNotTwoCopiesOfOne) {
+  const auto add_traffic = [&](const char* second_switch) {
+    add_packets(filter, kReceived, 100);
+    add_packets(tracker, kTapped, 100, kServer, "203.0.113.9", "192.0.2.9");
+    add_packets(other_tracker, kTapped, 100, kServer, "203.0.113.9", second_switch);
+  };
+  run_for(40s, [&] { add_traffic("192.0.2.9"); }, /*is_healthy=*/true);
+  run_for(40s, [&] { add_traffic("192.0.2.10"); });
+  EXPECT_THAT(compare_nodes().unfiltered, ElementsAre(Field(&TrafficMismatch::prefix, "198.51.100.0/24")));
 }
 
 TEST_F(PrefixTrafficTest, AcceptsAQuietPrefixThatAFloodHidesFromTheSample) {

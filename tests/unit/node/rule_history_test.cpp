@@ -53,5 +53,15 @@ TEST_F(RuleHistoryTest, FrequentEditsDisplaceNeitherAPolicyNorTheSetBeforeABulkC
   for (const uint64_t version : {1, 500, 899}) EXPECT_TRUE(rules.find_in_history(version)) << version;
 }
 
+TEST_F(RuleHistoryTest, SetWithOtherListsIsStoredAlthoughEditsHaveSpentTheBudget) {
+  RuleHistoryPolicy policy;
+  for (uint64_t version = 1; version <= 40; ++version) {
+    const MajorVersions major{.policy_version = 1, .list_hash = version < 30 ? 1U : 2U};
+    EXPECT_EQ(policy.select_entries({.id = {version}}, major, Instant(1h)).size(),
+              version <= 17 || version == 30 ? 1 : 0)
+        << version;
+  }
+}
+
 }  // namespace
 }  // namespace seawall::storage
