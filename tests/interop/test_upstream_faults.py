@@ -163,14 +163,18 @@ def test_bird_drops_a_diverted_address_without_a_routed_filter(
     assert find_inbound_route(site, UDP_SERVER) == "discarded\n"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="FRR deletes the route before it resolves it again")
 @pytest.mark.parametrize("site", ["frr"], indirect=True)
 def test_frr_never_passes_a_diverted_address_without_a_filter(site: RoutedSite) -> None:
     deploy_on_demand_site(site)
-    site.run_seawall("divert", UDP_SERVER)
-    wait_until(lambda: is_diverted(site, UDP_SERVER))
+    servers = (UDP_SERVER, IPV6_SERVER)
+    for server in servers:
+        site.run_seawall("divert", server)
+    wait_until(lambda: all(is_diverted(site, server) for server in servers))
+    # The deletion needs two changes 50 ms apart, so its precondition is checked too.
+    (route,) = json.loads(run_vtysh(site.router, "-c", "show ip route table 100 json"))[f"{UDP_SERVER}/32"]
+    assert " proto static " in site.router.run_command("ip", "route", "show", route["nexthops"][0]["ip"])
     pause_filters(site)
-    wait_until(lambda: find_inbound_route(site, UDP_SERVER) == "discarded\n")
+    wait_until(lambda: all(find_inbound_route(site, server) == "discarded\n" for server in servers))
     assert not re.search(rf"Deleted {UDP_SERVER} .*table 100", (site.directory / "routes.log").read_text())
 
 

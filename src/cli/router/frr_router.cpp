@@ -42,11 +42,24 @@ std::string format_prefix_lists(const RouterPlan& plan, const RouterFamily& fami
   return text;
 }
 
+/// Zebra deletes a route that arrives together with a change of the route that resolves it, and bgpd sends its routes
+/// in batches, those of the filters among them. So a diversion resolves through a static route, which changes between
+/// two batches.
+std::string format_routed_gateway(const RouterFamily& family) {
+  return fmt::format(R"(! Without a filter, the address must not resolve to the nodes' link.
+{ip} route {filters}/{length} blackhole 250
+! The next hop of diversions. With the filters' address, zebra would delete them for 60 ms when filters change.
+{ip} route {gateway}/{length} {filters}
+)",
+                     "ip"_a = get_keyword(family), "filters"_a = to_string(family.filter_prefix.address),
+                     "length"_a = family.filter_prefix.length, "gateway"_a = to_string(family.tunnel_gateway));
+}
+
 std::string format_policies(const RouterPlan& plan, const RouterFamily& family) {
-  const Address gateway = plan.is_routed ? family.filter_prefix.address : family.tunnel_gateway;
+  const Address default_gateway = plan.is_routed ? family.filter_prefix.address : family.tunnel_gateway;
   return fmt::format(R"(!
 ! The kernel table into which the script `tunnels` leads inbound IPv{v} traffic.
-{ip} route {default} {gateway} table {table}
+{ip} route {default} {default_gateway} table {table}
 ! FRR passes on only a route whose next hop it can resolve.
 {ip} route {discard}/{length} blackhole
 {prefix_lists}route-map seawall-in{v} permit 10
@@ -93,9 +106,9 @@ no route-map seawall-flows{v} optimization
 )",
                      "marker"_a = fmt::format("{}:{}", kBlackholeMarker.asn, kBlackholeMarker.value),
                      "v"_a = family.version, "ip"_a = get_keyword(family), "default"_a = family.get_default_prefix(),
-                     "gateway"_a = to_string(gateway), "table"_a = plan.routing_table,
-                     "discard"_a = to_string(family.get_discard_address()), "length"_a = family.filter_prefix.length,
-                     "prefix_lists"_a = format_prefix_lists(plan, family),
+                     "default_gateway"_a = to_string(default_gateway), "gateway"_a = to_string(family.tunnel_gateway),
+                     "table"_a = plan.routing_table, "discard"_a = to_string(family.get_discard_address()),
+                     "length"_a = family.filter_prefix.length, "prefix_lists"_a = format_prefix_lists(plan, family),
                      "next_hop"_a = family.is_ipv4() ? "ip next-hop" : "ipv6 next-hop global");
 }
 
@@ -199,12 +212,8 @@ exit
                   "communities"_a = format_communities(), "node_asn"_a = bgp.node_asn);
   if (plan.cluster.bfd_interval < std::chrono::milliseconds{10})
     throw Error("FRR needs a bfd_interval of at least 10ms");
-  if (plan.is_routed) {
-    text +=
-        fmt::format("! Without a filter, the address must not resolve to the nodes' link.\nip route {} blackhole 250\n",
-                    format_cidr(plan.get_shared_prefix(Role::kFilter)));
-  }
-  for (const RouterFamily& family : plan.families) text += format_policies(plan, family);
+  for (const RouterFamily& family : plan.families)
+    text += (plan.is_routed ? format_routed_gateway(family) : "") + format_policies(plan, family);
   text += fmt::format("!\nrouter bgp {}\n", bgp.asn);
   text += " ! FRR 8.4 loses a withdrawal while it coalesces the first updates for a neighbour.\n coalesce-time 0\n";
   text += format_neighbours(plan);
