@@ -139,7 +139,11 @@ void Filter::append_groups(std::span<FragmentGroup> groups, const BatchContext& 
       group.first->verdict.rule_index = Verdict::kNoRule;
     }
     const Verdict verdict = decide_group(group, context);
-    if (verdict.is_forwarded()) state_.fragment_buffer.queue_notices(group.releases);
+    if (verdict.is_forwarded()) {
+      state_.fragment_buffer.queue_notices(group.releases);
+    } else if (group.first) {
+      state_.fragment_buffer.receive_notices(group.releases);
+    }
     for (Bytes& frame : group.frames) {
       Packet packet{};
       parse_datagram(frame, packet);

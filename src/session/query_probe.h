@@ -25,10 +25,10 @@ constexpr bool is_probe_address(const Address& address) {
          (address.high == kFirstIpv4ProbeAddress.high || address.high == kFirstIpv6ProbeAddress.high);
 }
 
-/// A server's complete UDP datagram to a probe address.
+/// A server's UDP datagram to a probe address.
 struct ProbeReply {
   SessionKey key;
-  Bytes payload;
+  Bytes payload;                  ///< Empty if it is too large, or if the mirror has only a part of it.
   uint16_t age_milliseconds = 0;  ///< Not 0 if a filter passes it on.
 
   bool operator==(const ProbeReply&) const = default;

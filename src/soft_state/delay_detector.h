@@ -17,14 +17,19 @@ class DelayDetector {
   void record_message(Instant send_time, Instant receive_time) {
     const Duration offset = receive_time - send_time;
     if (offset < baseline_ || (delay_start_ && receive_time - *delay_start_ > kBacklogDurationMax)) baseline_ = offset;
-    delay_start_ = offset - baseline_ > kDelayMax ? std::optional(delay_start_.value_or(receive_time)) : std::nullopt;
+    delay_ = offset - baseline_;
+    delay_start_ = delay_ > kDelayMax ? std::optional(delay_start_.value_or(receive_time)) : std::nullopt;
   }
+
+  /// Returns how much longer than the baseline the last message took.
+  Duration get_delay() const { return delay_; }
 
   /// Returns whether the last message took kDelayMax longer than the baseline.
   bool is_delayed() const { return delay_start_.has_value(); }
 
  private:
   Duration baseline_ = Duration::max();
+  Duration delay_{};
   std::optional<Instant> delay_start_;
 };
 

@@ -34,8 +34,8 @@ void drop_flood_flows(std::vector<Hint>& flows, size_t count) {
 
 void HandoverLog::append_flows(std::vector<Hint> flows, const Context& context) {
   const int64_t site_count_max = context.has_busy_worker ? kBusySiteFlowCountMax : kSiteFlowCountMax;
-  const Duration flow_interval = kRetention * context.filters_in_use / site_count_max;
-  rate_clock_ = std::max(rate_clock_, context.now - kRetention);
+  const Duration flow_interval = retention_ * context.filters_in_use / site_count_max;
+  rate_clock_ = std::max(rate_clock_, context.now - retention_);
   const size_t count = std::min<size_t>(flows.size(), (context.now - rate_clock_) / flow_interval);
   if (count == 0) return;
   if (count < flows.size()) drop_flood_flows(flows, count);
@@ -54,7 +54,7 @@ void HandoverLog::send_all_flows(const NodeSet& targets, const Context& context)
 
 void HandoverLog::send_flows(const Context& context) {
   const size_t flow_count_max = kSiteFlowCountMax / context.filters_in_use;
-  while (!chunks_.empty() && (flow_count_ > flow_count_max || context.now - chunks_.front().time > kRetention)) {
+  while (!chunks_.empty() && (flow_count_ > flow_count_max || context.now - chunks_.front().time > retention_)) {
     flow_count_ -= chunks_.front().flow_count;
     unstreamed_chunk_count_ -= chunks_.front().is_streamed ? 0 : 1;
     chunks_.pop_front();

@@ -23,7 +23,9 @@ class HandoverLog {
   /// The same beside busy workers, where the calls are up to four times as far apart.
   static constexpr size_t kBusySiteBurstSize = 4000;
 
-  /// Keeps at most this filter's share of kSiteFlowCountMax per kRetention, because every other filter pays for each
+  explicit HandoverLog(Duration retention = kRetention) : retention_(retention) {}
+
+  /// Keeps at most this filter's share of kSiteFlowCountMax per retention, because every other filter pays for each
   /// streamed flow. Beyond that it drops the flows of the busiest servers, and then the worst ranks.
   void append_flows(std::vector<Hint> flows, const Context& context);
   void start_streaming(Instant now) { streaming_start_ = send_time_ = now; }
@@ -48,6 +50,7 @@ class HandoverLog {
     bool is_streamed = false;
   };
 
+  Duration retention_;
   std::deque<Chunk> chunks_;
   size_t unstreamed_chunk_count_ = 0;
   size_t flow_count_ = 0;

@@ -73,6 +73,10 @@ void encode_body(const FragmentReport& report, ByteWriter& writer) {
   }
 }
 
+void encode_body(const FragmentEcho& echo, ByteWriter& writer) {
+  writer.write(std::array{echo.send_time.time_since_epoch().count(), echo.echoed_time.time_since_epoch().count()});
+}
+
 FragmentNotice decode_fragment_notice(ByteReader& reader) {
   const DatagramKey key{reader.read<Address>(), reader.read<Address>(), reader.read<uint32_t>()};
   const auto [offset, size] = reader.read<std::array<uint16_t, 2>>();
@@ -219,6 +223,10 @@ Message decode_body(uint8_t type, ByteReader& reader) {
       return decode_amounts<BudgetGrant>(reader);
     case 12:
       return SourceReportTime{Instant(Duration(reader.read<Duration::rep>()))};
+    case 13: {
+      const auto [send_time, echoed_time] = reader.read<std::array<Duration::rep, 2>>();
+      return FragmentEcho{Instant(Duration(send_time)), Instant(Duration(echoed_time))};
+    }
     default:
       throw DecodeError("the soft-state message type {} is unknown", type);
   }

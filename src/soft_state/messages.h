@@ -89,7 +89,8 @@ struct FlowUsageReport {
   bool operator==(const FlowUsageReport&) const = default;
 };
 
-/// Says that the sending filter holds a fragment, or that the receiving filter is to forward its own.
+/// Says that the sending filter holds a fragment, or that the receiving filter is to forward its own. A filter
+/// returns the release of an IPv4 fragment when it has done so.
 struct FragmentNotice {
   FragmentHeader header;
   bool is_release = false;
@@ -164,10 +165,18 @@ struct SourceReportTime {
   bool operator==(const SourceReportTime&) const = default;
 };
 
+/// Accompanies a filter's periodic FragmentReport, and tells the receiver how late its own reports arrive.
+struct FragmentEcho {
+  Instant send_time;
+  Instant echoed_time;  ///< The `send_time` of the receiver's last one, or 0 if none has arrived.
+
+  bool operator==(const FragmentEcho&) const = default;
+};
+
 /// The index of an alternative is its type on the wire.
 using Message = std::variant<HintList, RouteChange, RouteChangeReply, LimitUsageReport, FlowUsageReport, FragmentReport,
                              ReplacementQuery, ReplacementOffer, ProbeReplyList, SourceReport, BudgetRequest,
-                             BudgetGrant, SourceReportTime>;
+                             BudgetGrant, SourceReportTime, FragmentEcho>;
 
 Bytes encode_message(const Message& message);
 /// Throws DecodeError on malformed input or an unknown type.

@@ -12,14 +12,15 @@ namespace seawall::tracker {
 /// Selects the mirrored replies to probes that one worker reports to the filters, which verify them.
 class ProbeReplyCollector {
  public:
-  /// Ignores a truncated copy and a fragment. The packet must stay valid until take_replies.
+  /// A truncated copy, a fragment and a reply above kProbeReplySizeMax are reported with an empty payload. The packet
+  /// must stay valid until take_replies.
   void add_reply(const SessionKey& key, const rules::CompiledService& service, const uint8_t* udp_header,
                  size_t captured_payload_size) {
-    if (!service.is_open || captured_payload_size > kProbeReplySizeMax ||
-        load_big_endian_16(udp_header + 4) != kUdpHeaderSize + captured_payload_size) {
-      return;
-    }
-    replies_.push_back({key, {udp_header + kUdpHeaderSize, captured_payload_size}, service.entry_index});
+    if (!service.is_open) return;
+    const bool is_cacheable = captured_payload_size <= kProbeReplySizeMax &&
+                              load_big_endian_16(udp_header + 4) == kUdpHeaderSize + captured_payload_size;
+    replies_.push_back(
+        {key, {udp_header + kUdpHeaderSize, is_cacheable ? captured_payload_size : 0}, service.entry_index});
   }
 
   void clear() { replies_.clear(); }

@@ -15,6 +15,7 @@ constexpr uint32_t kEpochMask = UINT32_MAX >> kTicksPerEpochLog2;
 /// These bits of a cookie hold the low bits of its epoch, so that verification computes one MAC.
 constexpr uint32_t kEpochHintMask = 3;
 constexpr size_t kA2sChallengeSize = 9;
+constexpr std::string_view kInfoRequest{"\xff\xff\xff\xffTSource Engine Query\0", 25};
 
 uint32_t make_cookie(uint64_t mac, uint32_t epoch) {
   return (static_cast<uint32_t>(mac) & ~kEpochHintMask) | (epoch & kEpochHintMask);
@@ -62,14 +63,18 @@ uint64_t compute_mac(const SecretKey& key, const Packet& packet, uint32_t epoch)
 }  // namespace
 
 bool is_a2s_request(const Packet& packet) {
-  using namespace std::string_view_literals;
-  constexpr std::string_view kInfoRequest = "\xff\xff\xff\xffTSource Engine Query\0"sv;
   if (packet.protocol != kProtocolUdp || packet.fragment != Fragment::kNone) return false;
   const std::string_view payload = to_string_view(packet.get_payload());
   if (payload.size() == kA2sChallengeSize)
     return payload.starts_with("\xff\xff\xff\xffU") || payload.starts_with("\xff\xff\xff\xffV");
   return (payload.size() == kInfoRequest.size() || payload.size() == kInfoRequest.size() + sizeof(uint32_t)) &&
          payload.starts_with(kInfoRequest);
+}
+
+uint32_t read_a2s_cookie(const Packet& packet) {
+  const ByteView payload = packet.get_payload();
+  const uint32_t cookie = load_big_endian_32(payload.last<4>().data());
+  return payload.size() == kInfoRequest.size() || cookie == UINT32_MAX ? 0 : cookie;
 }
 
 [[gnu::flatten, gnu::noinline]] size_t Challenger::write_challenge(const Packet& request, Tick tick,
@@ -95,7 +100,7 @@ bool is_a2s_request(const Packet& packet) {
 bool Challenger::verify_answer(const Packet& packet, Tick tick) const {
   const uint32_t cookie = packet.protocol == kProtocolTcp ? packet.get_tcp_sequence()
                                                           : load_big_endian_32(packet.get_payload().last<4>().data());
-  return verify_cookie(packet, cookie, UINT32_MAX, tick);
+  return verify_cookie(packet, cookie, UINT32_MAX, tick, /*age_max=*/1);
 }
 
 uint32_t Challenger::compute_positive_cookie(const Packet& request, Tick tick) const {
@@ -103,15 +108,18 @@ uint32_t Challenger::compute_positive_cookie(const Packet& request, Tick tick) c
   return make_cookie(compute_mac(key_.get_keys().current, request, epoch), epoch) & INT32_MAX;
 }
 
-bool Challenger::verify_cookie(const Packet& packet, uint32_t cookie, uint32_t mask, Tick tick) const {
+bool Challenger::verify_cookie(const Packet& packet, uint32_t cookie, uint32_t mask, Tick tick,
+                               uint32_t age_max) const {
   // The filter that sent the challenge may have been a tick ahead of this one.
   const uint32_t newest_epoch = (tick + 1).value >> kTicksPerEpochLog2;
-  const uint32_t age = (newest_epoch - cookie) & kEpochHintMask;
-  const auto is_made_with = [&, epoch = newest_epoch - age](const SecretKey& key) {
-    return cookie == (make_cookie(compute_mac(key, packet, epoch), epoch) & mask);
-  };
-  const AcceptedKeys& keys = key_.get_keys();
-  return age <= 1 && (is_made_with(keys.current) || (keys.alternate && is_made_with(*keys.alternate)));
+  for (uint32_t age = (newest_epoch - cookie) & kEpochHintMask; age <= age_max; age += kEpochHintMask + 1) {
+    const auto is_made_with = [&, epoch = newest_epoch - age](const SecretKey& key) {
+      return cookie == (make_cookie(compute_mac(key, packet, epoch), epoch) & mask);
+    };
+    const AcceptedKeys& keys = key_.get_keys();
+    if (is_made_with(keys.current) || (keys.alternate && is_made_with(*keys.alternate))) return true;
+  }
+  return false;
 }
 
 }  // namespace seawall::filter

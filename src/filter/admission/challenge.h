@@ -11,6 +11,8 @@ namespace seawall::filter {
 
 /// Returns whether `packet` is exactly an A2S_INFO, A2S_PLAYER or A2S_RULES request of Valve's server query protocol.
 bool is_a2s_request(const Packet& packet);
+/// Returns the cookie of the A2S request `packet`, or 0 if it has none or the placeholder -1.
+uint32_t read_a2s_cookie(const Packet& packet);
 
 /// Tells a real client from a spoofed SYN or A2S request, with no state and no proxy.
 ///
@@ -34,12 +36,19 @@ class Challenger {
   /// The same cookie without its sign bit, for a protocol that writes it as a decimal number.
   uint32_t compute_positive_cookie(const Packet& request, Tick tick) const;
   bool verify_positive_cookie(const Packet& packet, uint32_t cookie, Tick tick) const {
-    return verify_cookie(packet, cookie, INT32_MAX, tick);
+    return verify_cookie(packet, cookie, INT32_MAX, tick, kReusedCookieAgeMax);
+  }
+  /// As verify_answer, for an A2S request to the query cache.
+  bool verify_reused_cookie(const Packet& packet, Tick tick) const {
+    return verify_cookie(packet, read_a2s_cookie(packet), UINT32_MAX, tick, kReusedCookieAgeMax);
   }
 
  private:
-  /// Compares the bits of `mask`.
-  bool verify_cookie(const Packet& packet, uint32_t cookie, uint32_t mask, Tick tick) const;
+  /// In epochs of 4 s. Browsers reuse a cookie for as long as a server accepts it, which is 30 s for Minecraft.
+  static constexpr uint32_t kReusedCookieAgeMax = 8;
+
+  /// Compares the bits of `mask`. `age_max` is in epochs.
+  bool verify_cookie(const Packet& packet, uint32_t cookie, uint32_t mask, Tick tick, uint32_t age_max) const;
 
   RotatingKey key_;
 };

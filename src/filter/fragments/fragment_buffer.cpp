@@ -6,6 +6,8 @@
 #include <boost/intrusive/list.hpp>
 #include <numeric>
 
+#include "filter/fragments/release_window.h"
+
 namespace seawall::filter {
 namespace {
 
@@ -172,6 +174,9 @@ struct Source : ListHook<ByHash>, DatagramQueue<BySource> {
   bool has_passed_first_fragment = false;
 };
 
+/// Returns whether servers limit the distance between the datagram's fragments; see ReleaseWindow.
+bool has_distance_limit(const DatagramKey& key) { return key.source.is_ipv4(); }
+
 DatagramBudget::Priority get_priority(Reason reason) {
   if (reason == Reason::kAllowRule || reason == Reason::kExpectedReply) return DatagramBudget::kAllowedOrExpected;
   const bool is_known = reason < Reason::kExpectedReply && reason != Reason::kAdmitted;
@@ -205,22 +210,25 @@ class FragmentBuffer::Shard {
     const bool is_complete = datagram.is_complete();
     if (is_complete && now < datagram.refund_end) datagram.charged_budget->refund_datagram(datagram.charged_target);
     if (datagram.first && is_complete) {
-      take_group(datagram, Outcome::kUndecided, groups);
+      take_complete_group(datagram, now, groups);
       if (!datagram.is_split) erase_datagram(datagram, groups);  // Otherwise a sweep must report its last fragments.
     }
     evict_datagrams(arrival.summary.pair_hash, groups);
     return true;
   }
 
-  void release_fragment(const FragmentHeader& header, uint64_t pair_hash, std::vector<FragmentGroup>& groups) {
+  void handle_release(const AddressedNotice& notice, uint64_t pair_hash, std::vector<FragmentGroup>& groups) {
     const std::scoped_lock lock(mutex_);
+    const FragmentHeader& header = notice.header;
+    if (window_.try_acknowledge(pair_hash, header)) return;
     Datagram* const found = datagrams_.find_node(hash_datagram(header.key, pair_hash));
     if (found == nullptr) return;
     Datagram& datagram = *found;
     auto* fragment = std::ranges::find(datagram.fragments, header.range, &HeldFragment::range);
-    if (fragment == datagram.fragments.end() || fragment->frame.empty()) return;
+    if (fragment == datagram.fragments.end() || fragment->frame.empty() || !fragment->is_reported) return;
     groups.push_back({.outcome = Outcome::kReleased, .key = header.key, .next_hop = datagram.next_hop});
     groups.back().frames.push_back(std::move(fragment->frame));
+    if (has_distance_limit(header.key)) groups.back().releases.push_back(notice);
     fragment->is_grouped = true;
     mark_changed(datagram);
   }
@@ -228,6 +236,10 @@ class FragmentBuffer::Shard {
   void sweep_datagrams(Instant now, uint32_t filters_in_use, std::vector<FragmentGroup>& groups,
                        std::vector<AddressedNotice>& notices) {
     const std::scoped_lock lock(mutex_);
+    if (!window_.is_empty()) {
+      window_.take_due_groups(now, groups);
+      if (window_.is_empty()) buffer_.used_shard_count_.fetch_sub(1, std::memory_order_relaxed);
+    }
     const bool has_silent_filter = buffer_.has_silent_filter_.load(std::memory_order_relaxed);
     if (!std::exchange(had_silent_filter_, has_silent_filter) && has_silent_filter) {
       for (const Part part : {kWeakAddress, kStrongAddress}) {
@@ -333,6 +345,20 @@ class FragmentBuffer::Shard {
     if (!group.frames.empty() || !group.releases.empty()) groups.push_back(std::move(group));
   }
 
+  /// Passes the group through window_ if several filters are to send it.
+  void take_complete_group(Datagram& datagram, Instant now, std::vector<FragmentGroup>& groups) {
+    const size_t group_count = groups.size();
+    take_group(datagram, Outcome::kUndecided, groups);
+    if (groups.size() == group_count || groups.back().frames.empty() || groups.back().releases.empty() ||
+        !has_distance_limit(datagram.key)) {
+      return;
+    }
+    FragmentGroup group = std::move(groups.back());
+    groups.pop_back();
+    if (window_.is_empty()) buffer_.used_shard_count_.fetch_add(1, std::memory_order_relaxed);
+    window_.add_group(datagram.pair_hash, std::move(group), now, groups);
+  }
+
   void report_fragments(Datagram& datagram, BucketTime now, uint32_t filters_in_use,
                         std::vector<AddressedNotice>& notices) {
     TokenBucket& source_budget = datagram.source->notice_budget;
@@ -395,6 +421,7 @@ class FragmentBuffer::Shard {
   NodeTable<Source> sources_;
   List<Datagram, ByChange> changed_datagrams_;  ///< Since the last sweep.
   NodeTable<Datagram> datagrams_;
+  ReleaseWindow window_;  ///< While it is in use, it counts as one more in used_shard_count_.
   bool had_silent_filter_ = false;
 };
 
@@ -460,7 +487,7 @@ void FragmentBuffer::sweep_datagrams(Instant now, uint32_t filters_in_use, std::
     FragmentSummary summary = hash_fragment(notice.header.key.source, notice.header.key.destination, 0);
     Shard& shard = *shards_.at(summary.pair_hash % kShardCount);
     if (notice.is_release) {
-      shard.release_fragment(notice.header, summary.pair_hash, groups);
+      shard.handle_release(notice, summary.pair_hash, groups);
     } else {
       summary.is_first = notice.header.range.offset == 0;
       summary.is_at_other_filter = true;

@@ -63,7 +63,8 @@ struct FragmentGroup {
   uint32_t fragment_count = 0;
   uint32_t later_fragment_count = 0;
   uint32_t data_size = 0;
-  /// To be passed to FragmentBuffer::queue_notices if the group is forwarded.
+  /// To be passed to FragmentBuffer::queue_notices if the group is forwarded, and otherwise to receive_notices, where
+  /// they count as acknowledged.
   std::vector<AddressedNotice> releases;
 };
 
@@ -75,6 +76,7 @@ struct FragmentGroup {
 /// 1. The filter that passed the first fragment of an incomplete datagram reports its fragments to all others.
 /// 2. Each filter that knows of the first fragment reports its own.
 /// 3. When they add up to the datagram, the first filter decides, and releases each fragment at its filter.
+/// 4. That filter returns the release as its acknowledgement, which advances the ReleaseWindow.
 ///
 /// Any thread may call any function. Only the fragments that charge_fragment accepts take its locks and allocate
 /// memory.

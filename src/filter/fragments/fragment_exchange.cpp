@@ -12,6 +12,12 @@ void FragmentExchange::handle_report(NodeId source, const soft_state::FragmentRe
   buffer_.receive_notices(notices);
 }
 
+void FragmentExchange::handle_echo(NodeId source, const soft_state::FragmentEcho& echo, Instant now) {
+  received_send_times_.at(source) = echo.send_time;
+  if (start_time_ && std::max(*start_time_, echo.echoed_time) < now - kSilenceTimeout)
+    late_echo_times_.at(source) = now;
+}
+
 void FragmentExchange::send_reports(const soft_state::Context& context) {
   // The report to all filters comes first, so a release follows the notices that were queued before it.
   std::map<std::optional<NodeId>, soft_state::FragmentReport> reports;
@@ -20,6 +26,13 @@ void FragmentExchange::send_reports(const soft_state::Context& context) {
   if (context.now >= next_heartbeat_time_) {
     next_heartbeat_time_ = context.now + kHeartbeatInterval;
     reports.try_emplace(std::nullopt);
+    // A filter that has just started cannot have received anything yet.
+    const bool is_starting = context.now < start_time_.value_or(context.now) + kSilenceTimeout;
+    for (size_t filter = 0; filter < context.other_filters.size(); ++filter) {
+      if (!context.other_filters[filter]) continue;
+      const Instant echoed_time = is_starting ? Instant::max() : received_send_times_.at(filter);
+      context.send_message(soft_state::NodeSet().set(filter), soft_state::FragmentEcho{context.now, echoed_time});
+    }
   }
   for (auto& [filter, report] : reports) {
     context.send_message(filter ? soft_state::NodeSet().set(*filter) : context.other_filters, std::move(report));
@@ -31,10 +44,12 @@ void FragmentExchange::detect_silent_filter(const soft_state::Context& context) 
   if (!start_time_) start_time_ = context.now;
   const soft_state::NodeSet filters = context.other_filters & context.used_filters;
   for (size_t filter = 0; filter < filters.size(); ++filter) {
+    if (!filters[filter]) continue;
     // A filter that leaves service gets packets until the routers have reacted.
-    if (filters[filter] && context.now - std::max(*start_time_, report_times_.at(filter)) > kSilenceTimeout) {
+    if (context.now - std::max(*start_time_, report_times_.at(filter)) > kSilenceTimeout) {
       silent_until_ = context.now + kSilenceTimeout;
     }
+    silent_until_ = std::max(silent_until_, late_echo_times_.at(filter) + kSilenceTimeout);
   }
   buffer_.set_silent_filter(context.now < silent_until_);
 }

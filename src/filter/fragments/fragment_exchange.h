@@ -7,7 +7,8 @@
 
 namespace seawall::filter {
 
-/// Carries the notices of a FragmentBuffer between filters, and tells it when a filter in use sends none.
+/// Carries the notices of a FragmentBuffer between filters, and tells it when a filter in use sends none, or does not
+/// receive this one's in time.
 class FragmentExchange {
  public:
   /// A filter sends a report at least this often, even without notices.
@@ -19,6 +20,7 @@ class FragmentExchange {
   explicit FragmentExchange(FragmentBuffer& buffer) : buffer_(buffer) {}
 
   void handle_report(NodeId source, const soft_state::FragmentReport& report, Instant now);
+  void handle_echo(NodeId source, const soft_state::FragmentEcho& echo, Instant now);
   void send_reports(const soft_state::Context& context);
   /// Returns whether the last send_reports had notices.
   bool is_streaming() const { return is_streaming_; }
@@ -29,6 +31,8 @@ class FragmentExchange {
   FragmentBuffer& buffer_;
   std::optional<Instant> start_time_;
   std::array<Instant, kNodeCountMax> report_times_{};
+  std::array<Instant, kNodeCountMax> received_send_times_{};  ///< Of each filter's last FragmentEcho, by its clock.
+  std::array<Instant, kNodeCountMax> late_echo_times_{};  ///< When it last echoed a time older than kSilenceTimeout.
   Instant next_heartbeat_time_ = Instant::min();
   Instant silent_until_ = Instant::min();
   bool is_streaming_ = false;

@@ -27,6 +27,7 @@ struct FloodedPort {
   }
 
   TokenBucket offered_queries;  ///< Charged with every query, at the rate above which they are a flood.
+  TokenBucket foreign_cookies;  ///< The same for the A2S requests whose cookie is not from a filter.
   TokenBucket reply_bytes;      ///< The port's share of the site's limit.
   std::atomic<Instant> next_scan_time;
   std::atomic<Instant> reply_expiry;  ///< Of one of the cached replies.
@@ -45,7 +46,7 @@ class FloodedPortTable {
 
   /// Returns null if the port is absent, and either `may_insert` is false or every port of its set has a load.
   FloodedPort* find_port(const Endpoint& server, bool may_insert, BucketTime now) const {
-    const uint64_t key_hash = hash_(std::array{server.address.high, server.address.low, uint64_t{server.port}}) | 1;
+    const uint64_t key_hash = hash_port(server);
     const size_t first_index = reduce_to_range(key_hash, kPortCount / kWayCount) * kWayCount;
     for (size_t index = first_index; index < first_index + kWayCount; ++index) {
       if (key_hashes_[index].load(std::memory_order_relaxed) == key_hash) return &ports_[index];
@@ -61,12 +62,27 @@ class FloodedPortTable {
     return nullptr;
   }
 
-  void prefault_memory() const { ports_.prefault(); }
+  /// Returns the meter of a port whose service has a `port_flood_rate`. Ports share them by their hash.
+  TokenBucket& find_meter(const Endpoint& server) const {
+    return meters_[reduce_to_range(hash_port(server), meters_.size())];
+  }
+
+  void prefault_memory() const {
+    ports_.prefault();
+    meters_.prefault();
+  }
 
  private:
   static constexpr size_t kWayCount = 4;
 
+  /// Never 0, which marks an unused entry.
+  uint64_t hash_port(const Endpoint& server) const {
+    return hash_(std::array{server.address.high, server.address.low, uint64_t{server.port}}) | 1;
+  }
+
   const KeyedHash& hash_;
+  /// Any such port has a meter, so that quiet ones take no entry of ports_.
+  HugeArray<TokenBucket> meters_{size_t{1} << 18};
   HugeArray<FloodedPort> ports_{kPortCount};
   /// Parallel to ports_, so that the look-up of an absent port reads 32 bytes and not a cache line per way.
   mutable std::vector<std::atomic<uint64_t>> key_hashes_ = std::vector<std::atomic<uint64_t>>(kPortCount);

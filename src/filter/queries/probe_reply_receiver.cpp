@@ -9,6 +9,8 @@ namespace {
 constexpr uint64_t kGuessesPerSecond = 10;
 /// The token of an older reply may have expired, and would count as a guess.
 constexpr std::chrono::seconds kHandoverAgeMax{3};
+/// The datagrams of one reply get slightly different times, if they arrive in different messages.
+constexpr std::chrono::milliseconds kTimeErrorMax{200};
 
 struct OpenPort {
   std::string_view server_name;
@@ -28,7 +30,8 @@ OpenPort find_open_port(const rules::RuleSet& rules, const Endpoint& server) {
 
 }  // namespace
 
-void ProbeReplyReceiver::receive_reply(const ProbeReply& reply, const rules::RuleSet& rules, Instant now) {
+void ProbeReplyReceiver::receive_reply(const ProbeReply& reply, const rules::RuleSet& rules, Instant now,
+                                       Duration delay) {
   apply_rules(rules);
   const Endpoint server{reply.key.server, reply.key.server_port};
   const OpenPort port = find_open_port(rules, server);
@@ -42,47 +45,70 @@ void ProbeReplyReceiver::receive_reply(const ProbeReply& reply, const rules::Rul
         find_probe_token(state_.query_cache.probe_key.get_keys(), key, {reply.key.remote, reply.key.remote_port},
                          state_.table.get_clock().tick);
     if (!token) continue;
+    const Instant time = now - delay - std::chrono::milliseconds(reply.age_milliseconds);
     const bool is_stored =
-        try_store_reply(reply, *token, {key, std::string(port.server_name), port.queries[index]}, now);
+        try_store_reply({reply, time}, *token, {key, std::string(port.server_name), port.queries[index]});
     return (is_stored ? accepted_count_ : rejected_count_).add(1);
   }
   guesses.take(to_bucket_time(now), compute_cost(kGuessesPerSecond, 1));
   rejected_count_.add(1);
 }
 
-bool ProbeReplyReceiver::try_store_reply(const ProbeReply& reply, ProbeToken token, const Origin& origin, Instant now) {
-  const ByteView payload = reply.payload;
-  const std::optional<uint32_t> cookie = parse_server_challenge(origin.query, payload);
+bool ProbeReplyReceiver::try_store_reply(const TimedProbeReply& datagram, ProbeToken token, const Origin& new_origin) {
+  const auto& [reply, time] = datagram;
+  const rules::CachedQuery& query = new_origin.query;
   const auto nonce = token.get_nonce();
-  const auto copy = std::ranges::search(payload, std::span(nonce).first(origin.query.nonce_size));
-  if (copy.begin() == payload.end() || (!cookie && !origin.query.reply.matches(payload, payload.size()))) return false;
+  const auto copy = std::ranges::search(reply.payload, std::span(nonce).first(query.nonce_size));
+  if (!reply.payload.empty() && copy.begin() == reply.payload.end()) return false;
 
   QueryCache& cache = state_.query_cache;
-  ReplyCache::Slot& slot = cache.replies.find_or_insert_slot(origin.key);
+  ReplyCache::Slot& slot = cache.replies.find_or_insert_slot(new_origin.key);
   // A slot keeps its times only together with its key.
-  if (std::max(slot.get_reply_time(), slot.get_challenge_time()) == Instant::min()) origins_[&slot] = origin;
-  const Instant time = now - std::chrono::milliseconds(reply.age_milliseconds);
-  if (cookie && time >= slot.get_challenge_time()) {
+  if (slot.get_write_time() == Instant::min()) origins_[&slot] = new_origin;
+  Origin& origin = origins_[&slot];
+  if (const std::optional<uint32_t> cookie = parse_server_challenge(query, reply.payload)) {
+    if (time < slot.get_challenge_time()) return true;
     slot.store_challenge(token, *cookie, time);
-    origins_[&slot].challenge = reply;
-  } else if (!cookie && time >= slot.get_reply_time()) {
-    slot.store_reply({payload.begin(), copy.begin()}, {copy.end(), payload.end()}, time);
-    origins_[&slot].reply = reply;
-    cache.reply_expiry.store(now + ReplyCache::kLifetime, std::memory_order_relaxed);
+    origin.challenge = datagram;
+    return true;
   }
+  if (time + kTimeErrorMax < slot.get_reply_time()) return true;
+  slot.record_answer(time);
+  if (reply.payload.empty()) {
+    // An A2S reply may have other datagrams that fit, but it is incomplete without this one.
+    if (query.challenge == rules::QueryChallenge::kA2s) origin.uncacheable_datagram = datagram;
+    slot.remove_reply();
+    return false;
+  }
+  const ReplyAssembler::Result result = origin.assembler.add_datagram(query, datagram);
+  if (result != ReplyAssembler::Result::kComplete || time < origin.uncacheable_datagram.time + ReplyCache::kLifetime) {
+    return result != ReplyAssembler::Result::kRejected;
+  }
+
+  std::vector<ByteView> payloads;
+  for (const TimedProbeReply& part : origin.assembler.get_datagrams()) payloads.emplace_back(part.reply.payload);
+  // Only a reply of one datagram has a nonce.
+  const auto head_size = copy.begin() - reply.payload.begin();
+  Bytes first_payload(payloads[0].begin(), payloads[0].end());
+  first_payload.erase(first_payload.begin() + head_size, first_payload.begin() + head_size + query.nonce_size);
+  payloads[0] = first_payload;
+  cache.replies.store_reply(origin.key, slot, payloads, head_size, origin.assembler.get_reply_time());
+  cache.reply_expiry.store(std::max(time + ReplyCache::kLifetime, cache.reply_expiry.load(std::memory_order_relaxed)),
+                           std::memory_order_relaxed);
   return true;
 }
 
 std::vector<ProbeReply> ProbeReplyReceiver::list_recent_replies(Instant now) const {
   std::vector<ProbeReply> replies;
-  const auto add_reply = [&](const ProbeReply& reply, Instant time) {
-    if (now >= time + kHandoverAgeMax) return;
-    replies.push_back(
-        {reply.key, reply.payload, static_cast<uint16_t>((now - time) / std::chrono::milliseconds(1) + 1)});
+  const auto add_reply = [&](const TimedProbeReply& datagram) {
+    if (now >= datagram.time + kHandoverAgeMax) return;
+    replies.push_back({datagram.reply.key, datagram.reply.payload,
+                       static_cast<uint16_t>((now - datagram.time) / std::chrono::milliseconds(1) + 1)});
   };
   for (const auto& [slot, origin] : origins_) {
-    add_reply(origin.challenge, slot->get_challenge_time());
-    add_reply(origin.reply, slot->get_reply_time());
+    add_reply(origin.challenge);
+    add_reply(origin.uncacheable_datagram);
+    if (slot->is_fresh(now)) std::ranges::for_each(origin.assembler.get_datagrams(), add_reply);
   }
   return replies;
 }

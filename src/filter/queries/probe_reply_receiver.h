@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "filter/counters.h"
+#include "filter/queries/reply_assembler.h"
 #include "filter/shared_state.h"
 
 namespace seawall::filter {
@@ -12,8 +13,8 @@ class ProbeReplyReceiver {
  public:
   explicit ProbeReplyReceiver(SharedState& state) : state_(state) { state_.query_cache.has_receiver = true; }
 
-  /// Ignores `reply` unless it answers a recent probe of any filter.
-  void receive_reply(const ProbeReply& reply, const rules::RuleSet& rules, Instant now);
+  /// Ignores `reply` unless it answers a recent probe of any filter. `delay` is how long its message waited in queues.
+  void receive_reply(const ProbeReply& reply, const rules::RuleSet& rules, Instant now, Duration delay = {});
 
   /// Removes the replies of each port that `rules` close, give to another server or describe differently.
   void apply_rules(const rules::RuleSet& rules);
@@ -31,12 +32,13 @@ class ProbeReplyReceiver {
     QueryKey key;
     std::string server_name;
     rules::CachedQuery query;
-    ProbeReply challenge;
-    ProbeReply reply;
+    TimedProbeReply challenge{.time = Instant::min()};
+    TimedProbeReply uncacheable_datagram{.time = Instant::min()};  ///< The last one with an empty payload.
+    ReplyAssembler assembler;
   };
 
-  /// Returns false if `reply`, which was sent to the probe with `token`, is not as the query of `origin` describes.
-  bool try_store_reply(const ProbeReply& reply, ProbeToken token, const Origin& origin, Instant now);
+  /// Returns false if `datagram`, which was sent to the probe with `token`, is not as the query of `origin` describes.
+  bool try_store_reply(const TimedProbeReply& datagram, ProbeToken token, const Origin& new_origin);
 
   SharedState& state_;
   uint64_t rule_version_ = 0;

@@ -14,6 +14,11 @@ inline constexpr size_t kCopiedSizeMax = 48;
 
 using QueryPayload = boost::container::static_vector<uint8_t, kProbeReplySizeMax + kCopiedSizeMax>;
 
+/// The most datagrams of one cached reply. GoldSrc counts the parts of a split reply in 4 bits.
+inline constexpr size_t kReplyDatagramCountMax = 15;
+
+using QueryReply = boost::container::static_vector<QueryPayload, kReplyDatagramCountMax>;
+
 /// Returns the bytes of `payload` that its reply repeats, or nothing if it is no `query`.
 std::optional<ByteView> match_query(const rules::CachedQuery& query, ByteView payload);
 

@@ -26,6 +26,23 @@ constexpr uint16_t kVxlanPort = 4789;
 
 Endpoint get_server(const Packet& query) { return {query.destination, query.destination_port}; }
 
+/// Charges a query of `cost` to `meter`, and returns whether the earlier ones exceeded its rate. A browser's queries
+/// may all reach one filter, so they fit however small its share is.
+bool add_metered_query(TokenBucket& meter, BucketTime cost, BucketTime now) {
+  constexpr int kBrowserQueryCountMax = 8;
+  const BucketTime flood_debt = std::max(kFloodDebt, kBrowserQueryCountMax * cost);
+  const bool is_flooded = meter.get_debt(now) > flood_debt;
+  meter.try_take(now, cost, flood_debt + std::max(kBucketSecond, 2 * cost));
+  return is_flooded;
+}
+
+/// Returns whether `candidate` is one of its profile's cached queries.
+bool is_cached_query(const Candidate& candidate) {
+  return std::ranges::any_of(candidate.service->profile->get_cached_queries(), [&candidate](const CachedQuery& query) {
+    return match_query(query, candidate.packet->get_payload()).has_value();
+  });
+}
+
 /// Returns the queries per second like `candidate` above which its port is flooded.
 uint32_t find_flood_rate(const Candidate& candidate) {
   for (const CachedQuery& query : candidate.service->profile->get_cached_queries()) {
@@ -56,21 +73,30 @@ void QueryResponder::begin_batch(const BatchContext& context) {
 
 bool QueryResponder::try_answer_at_port(Candidate& candidate, bool is_contended) {
   const Packet& query = *candidate.packet;
+  const BucketTime now = to_bucket_time(now_);
+  const uint32_t port_flood_rate = candidate.service->port_flood_rate;
+  const bool exceeds_port_flood_rate =
+      port_flood_rate != 0 && add_metered_query(cache_.ports.find_meter(get_server(query)),
+                                                compute_cost(port_flood_rate, filters_in_use_), now);
+  if (!is_contended && !is_active_ && !exceeds_port_flood_rate && candidate.load_level < kMeteredLoadLevel)
+    return false;
   const uint32_t flood_rate = find_flood_rate(candidate);
-  const bool has_own_flood_rate = flood_rate < candidate.rate;
+  const bool has_own_flood_rate =
+      flood_rate < candidate.rate || (exceeds_port_flood_rate && is_cached_query(candidate));
   const bool is_busy = is_contended || (has_own_flood_rate && candidate.load_level >= kMeteredLoadLevel);
-  FloodedPort* port = cache_.ports.find_port(get_server(query), is_busy, to_bucket_time(now_));
+  FloodedPort* port = cache_.ports.find_port(get_server(query), is_busy || exceeds_port_flood_rate, now);
   if (port == nullptr || query.fragment != Fragment::kNone || !is_valid_source(query.source) ||
       rules_->find_prefix(query.destination)->mode != rules::Mode::kEnforce) {
     return false;
   }
+  if (exceeds_port_flood_rate) port->offered_queries.spend_until(now + kBucketSecond);
   const bool is_flooded = add_offered_query(candidate, *port, flood_rate, is_busy);
   if (is_flooded) send_due_probes(candidate, *port, is_contended, has_own_flood_rate);
   if (const std::optional<Reason> reason = answer_query(candidate, *port, is_flooded)) {
     candidate.reason = *reason;
     return true;
   }
-  if (is_flooded && port->is_paused(now_, has_own_flood_rate)) {
+  if (is_flooded && port->is_paused(now_, has_own_flood_rate) && !has_recent_answer(candidate)) {
     candidate.query_state = QueryState::kPaused;
   } else if (!is_flooded || now_ < port->reply_expiry.load(std::memory_order_relaxed)) {
     // Cached refusals would hide a starting flood from offered_queries.
@@ -84,6 +110,16 @@ bool QueryResponder::has_fresh_reply(const Candidate& candidate) const {
   for (size_t index = 0; index < candidate.service->profile->get_cached_queries().size(); ++index) {
     const ReplyCache::Slot* slot = cache_.replies.find_slot({get_server(*candidate.packet), index});
     if (slot != nullptr && slot->is_fresh(now_)) return true;
+  }
+  return false;
+}
+
+bool QueryResponder::has_recent_answer(const Candidate& candidate) const {
+  const std::span<const CachedQuery> queries = candidate.service->profile->get_cached_queries();
+  for (size_t index = 0; index < queries.size(); ++index) {
+    if (!match_query(queries[index], candidate.packet->get_payload())) continue;
+    const ReplyCache::Slot* slot = cache_.replies.find_slot({get_server(*candidate.packet), index});
+    return slot != nullptr && now_ < slot->get_answer_time() + ReplyCache::kLifetime;
   }
   return false;
 }
@@ -133,8 +169,11 @@ void QueryResponder::send_due_probes(const Candidate& candidate, FloodedPort& po
     const Instant send_time = probe.send_time.load(std::memory_order_relaxed);
     const bool has_cookie = slot != nullptr && probe.awaits_challenge.load(std::memory_order_relaxed) &&
                             slot->get_challenge_time() >= send_time && now_ < send_time + kProbeInterval;
+    // Probes count towards the server's own limit. If it has reacted to one, no filter needs to repeat that soon.
+    const bool has_reaction = slot != nullptr && now_ < slot->get_write_time() + kProbeInterval;
     const bool is_paused = port.is_paused(now_, has_own_flood_rate);
-    if (!has_cookie && now_ < send_time + (is_paused ? kPausedProbeInterval : kProbeInterval)) continue;
+    if (!has_cookie && (has_reaction || now_ < send_time + (is_paused ? kPausedProbeInterval : kProbeInterval)))
+      continue;
     if (charger_.charge_attempt(candidate, Rank::kVerified) != Reason::kQuery) return;
     probe.send_time.store(now_, std::memory_order_relaxed);
     probe.awaits_challenge.store(!has_cookie, std::memory_order_relaxed);
@@ -162,8 +201,9 @@ std::optional<Reason> QueryResponder::answer_query(const Candidate& candidate, F
     if (slot == nullptr || !slot->is_fresh(now_)) return std::nullopt;
 
     const bool is_a2s = query.challenge == QueryChallenge::kA2s && is_a2s_request(packet);
+    const bool has_a2s_cookie = is_a2s && read_a2s_cookie(packet) != 0;
     const bool is_verified =
-        is_a2s ? state_.challenge.verify_answer(packet, get_tick())
+        is_a2s ? has_a2s_cookie && state_.challenge.verify_reused_cookie(packet, get_tick())
                : query.challenge == QueryChallenge::kGameSpy4 &&
                      state_.challenge.verify_positive_cookie(packet, read_gamespy4_cookie(payload), get_tick());
     // A query that the server would challenge gets no reply here either.
@@ -171,17 +211,43 @@ std::optional<Reason> QueryResponder::answer_query(const Candidate& candidate, F
                               slot->get_reply_time() < slot->get_challenge_time() + ReplyCache::kLifetime;
     if (!is_verified && !is_flooded) return std::nullopt;
     std::optional<Reason> reason;
-    if (QueryPayload reply;
+    if (QueryReply reply;
         (is_verified || !needs_cookie) && cache_.replies.read_reply(key, *copied_bytes, now_, reply)) {
-      reason = send_reply(candidate, port, reply, is_verified);
+      reason = send_reply(candidate, port, {reply.data(), reply.size()}, is_verified);
+    }
+    if (reason == Reason::kAnswered || !is_a2s || is_verified) return reason;
+    // Not every client answers a challenge that the server itself would not send.
+    if (!reason && has_a2s_cookie && may_have_server_cookie(candidate, port)) return std::nullopt;
+    if (!reason && !exceeds_server_limit(candidate) && (!needs_cookie || may_need_server_cookie(candidate))) {
+      return std::nullopt;
     }
     // A challenge is no larger than its query, so it needs no limit on reflection.
-    const bool is_challenged = reason != Reason::kAnswered && is_a2s && !is_verified &&
-                               candidate.service->limits->tcp_challenge &&
-                               charger_.try_charge_challenge(candidate, Rank::kFirstAttempt);
+    const bool is_challenged =
+        candidate.service->limits->tcp_challenge && charger_.try_charge_challenge(candidate, Rank::kFirstAttempt);
     return is_challenged ? Reason::kChallenged : reason;
   }
   return std::nullopt;
+}
+
+bool QueryResponder::may_have_server_cookie(const Candidate& candidate, FloodedPort& port) const {
+  const uint32_t rate = candidate.service->port_flood_rate != 0 ? candidate.service->port_flood_rate : candidate.rate;
+  // In a flood of replayed cookies, only a flow that has just reached the server counts.
+  return !add_metered_query(port.foreign_cookies, compute_cost(rate, filters_in_use_), to_bucket_time(now_)) ||
+         candidate.flow.may_have_entry() ||
+         state_.admitted_queries.find_value(candidate.flow_hash, FlowCache::to_time(now_));
+}
+
+bool QueryResponder::may_need_server_cookie(const Candidate& candidate) const {
+  // A2S_INFO has had a challenge only since 2020, and its clients accept another one at any request.
+  constexpr size_t kTypeOffset = 4;
+  if (candidate.packet->get_payload()[kTypeOffset] == 'T') return false;
+  const std::span<const CachedQuery> queries = candidate.service->profile->get_cached_queries();
+  for (size_t index = 0; index < queries.size(); ++index) {
+    if (queries[index].challenge != QueryChallenge::kA2s) continue;
+    const ReplyCache::Slot* slot = cache_.replies.find_slot({get_server(*candidate.packet), index});
+    if (slot != nullptr && slot->is_uncacheable(now_)) return true;
+  }
+  return false;
 }
 
 std::optional<Reason> QueryResponder::answer_gamespy4_handshake(const Candidate& candidate, FloodedPort& port,
@@ -197,28 +263,33 @@ std::optional<Reason> QueryResponder::answer_gamespy4_handshake(const Candidate&
   }
   if (!has_reply) return std::nullopt;
   const uint32_t cookie = state_.challenge.compute_positive_cookie(*candidate.packet, get_tick());
-  return send_reply(candidate, port, build_gamespy4_challenge(session_id, cookie), /*is_verified=*/false);
+  return send_reply(candidate, port, std::array{build_gamespy4_challenge(session_id, cookie)}, /*is_verified=*/false);
 }
 
 std::optional<Reason> QueryResponder::send_reply(const Candidate& candidate, FloodedPort& port,
-                                                 const QueryPayload& payload, bool is_verified) {
+                                                 std::span<const QueryPayload> reply, bool is_verified) {
   using Result = ReflectionLimiter::Result;
   const Packet& query = *candidate.packet;
   // No browser has the port of a service, which might answer the reply and so start a loop.
   if (rules::is_reflector_port(query.source_port)) return Reason::kReflectionLimit;
   // Routers trust what filters send, so a server must not get its reply taken for a tunnel packet.
   if (query.source_port == kVxlanPort) return std::nullopt;
-  const size_t size = (query.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize) + kUdpHeaderSize + payload.size();
-  const Result result = cache_.limiter.charge_reply({query.source, size, is_verified}, port.reply_bytes,
-                                                    rules_->get_spec().site, filters_in_use_, to_bucket_time(now_));
+  size_t size = reply.size() * ((query.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize) + kUdpHeaderSize);
+  for (const QueryPayload& payload : reply) size += payload.size();
+  const Result result =
+      cache_.limiter.charge_reply({query.source, size, is_verified, get_server(query)}, port.reply_bytes,
+                                  rules_->get_spec().site, filters_in_use_, to_bucket_time(now_));
   // The server would send the same reply to the victim. Above the site's limit, ranks select the queries instead.
   if (result == Result::kDestinationLimit) return Reason::kReflectionLimit;
+  if (result == Result::kDestinationLimitByOtherPorts) return std::nullopt;
   if (result == Result::kSiteLimit) {
     site_limit_count_.add(1);
     return std::nullopt;
   }
   reply_byte_count_.add(size);
-  generate_packet(candidate, get_server(query), {query.source, query.source_port}, payload);
+  for (const QueryPayload& payload : reply) {
+    generate_packet(candidate, get_server(query), {query.source, query.source_port}, payload);
+  }
   return Reason::kAnswered;
 }
 

@@ -35,7 +35,9 @@ class QueryResponder {
   /// admission, for which its `query_state` is set.
   bool try_answer_query(Candidate& candidate) {
     const bool is_contended = charger_.is_contended(candidate);
-    return is_enabled_ && (is_contended || is_active_ || candidate.load_level >= kMeteredLoadLevel) &&
+    return is_enabled_ &&
+           (is_contended || is_active_ || candidate.load_level >= kMeteredLoadLevel ||
+            candidate.service->port_flood_rate != 0) &&
            try_answer_at_port(candidate, is_contended);
   }
 
@@ -70,12 +72,22 @@ class QueryResponder {
   /// says that its service may be.
   bool add_offered_query(const Candidate& candidate, FloodedPort& port, uint32_t flood_rate, bool is_busy) const;
   bool has_fresh_reply(const Candidate& candidate) const;
+  /// Returns whether the server has recently answered a probe like the query.
+  bool has_recent_answer(const Candidate& candidate) const;
   void send_due_probes(const Candidate& candidate, FloodedPort& port, bool is_contended, bool has_own_flood_rate);
   /// Returns the reason of the query, or nothing if the cache cannot answer it.
   std::optional<Reason> answer_query(const Candidate& candidate, FloodedPort& port, bool is_flooded);
+  /// Returns whether the server knows the cookie of the A2S request, which is not from a filter, or may know it.
+  bool may_have_server_cookie(const Candidate& candidate, FloodedPort& port) const;
+  /// Returns whether the client may use a cookie for this A2S request in another one that only the server can answer.
+  bool may_need_server_cookie(const Candidate& candidate) const;
   std::optional<Reason> answer_gamespy4_handshake(const Candidate& candidate, FloodedPort& port, ByteView session_id);
-  std::optional<Reason> send_reply(const Candidate& candidate, FloodedPort& port, const QueryPayload& payload,
+  std::optional<Reason> send_reply(const Candidate& candidate, FloodedPort& port, std::span<const QueryPayload> reply,
                                    bool is_verified);
+  /// Returns whether the server would drop most of what admission passes.
+  static bool exceeds_server_limit(const Candidate& candidate) {
+    return candidate.service->port_flood_rate != 0 && candidate.load_level >= kMeteredLoadLevel;
+  }
   void generate_packet(const Candidate& candidate, const Endpoint& source, const Endpoint& destination,
                        const QueryPayload& payload);
   Tick get_tick() const { return state_.table.get_clock().tick; }

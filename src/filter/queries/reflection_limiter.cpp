@@ -7,6 +7,10 @@ constexpr uint64_t kAddressesPerNetwork = 16;
 /// A browser sends several queries at once, and they may all reach one filter.
 constexpr BucketTime kDestinationTolerance = 4 * kBucketSecond;
 
+/// A browser sends one port a query per second, after a burst of seven.
+constexpr BucketTime kPairQueryCost = kBucketSecond;
+constexpr BucketTime kPairTolerance = 6 * kPairQueryCost;
+
 /// A port keeps its part of the site's limit beside heavier floods while it needs less than this fraction.
 constexpr uint64_t kPortShareDivisor = 3;
 
@@ -25,14 +29,27 @@ TokenBucket& ReflectionLimiter::find_bucket(const Address& address, int ipv4_len
   return buckets_[reduce_to_range(hash_(prefix, kind), buckets_.size())];
 }
 
+bool ReflectionLimiter::add_pair_query(const Reply& reply, BucketTime now) {
+  const uint64_t prefix = reply.destination.is_ipv4() ? reply.destination.low : reply.destination.high;
+  const uint64_t hash = hash_(std::array{prefix, reply.server.address.high, reply.server.address.low,
+                                         uint64_t{reply.server.port} * 2 + static_cast<int>(reply.is_verified)});
+  TokenBucket& bucket = pair_buckets_[reduce_to_range(hash, pair_buckets_.size())];
+  const bool exceeds_rate = bucket.get_debt(now) > kPairTolerance;
+  // Refused queries count too, so a flood stays above the tolerance.
+  bucket.try_take(now, kPairQueryCost, kPairTolerance + kPairQueryCost);
+  return exceeds_rate;
+}
+
 ReflectionLimiter::Result ReflectionLimiter::charge_reply(const Reply& reply, TokenBucket& port_share,
                                                           const rules::SiteLimits& limits, uint32_t filters_in_use,
                                                           BucketTime now) {
   // Spoofed queries cannot spend the buckets of verified ones.
   TokenBucket& address_bucket = find_bucket(reply.destination, 32, 64, reply.is_verified);
   TokenBucket& network_bucket = find_bucket(reply.destination, 24, 48, reply.is_verified);
-  if (std::max(address_bucket.get_debt(now), network_bucket.get_debt(now)) > kDestinationTolerance) {
-    return Result::kDestinationLimit;
+  const BucketTime debt = std::max(address_bucket.get_debt(now), network_bucket.get_debt(now));
+  const bool exceeds_pair_rate = debt > kDestinationTolerance / 2 && add_pair_query(reply, now);
+  if (debt > kDestinationTolerance) {
+    return exceeds_pair_rate ? Result::kDestinationLimit : Result::kDestinationLimitByOtherPorts;
   }
   const BucketTime site_cost = compute_cost(limits.query_reply_bytes_per_second, filters_in_use, reply.size);
   // A heavy port keeps its bucket in debt, also while its replies are refused.

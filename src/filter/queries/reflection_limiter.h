@@ -12,12 +12,18 @@ namespace seawall::filter {
 /// share it. Addresses and networks are hashed to buckets without eviction, so a collision only tightens a limit.
 class ReflectionLimiter {
  public:
-  enum class Result : uint8_t { kAllowed, kDestinationLimit, kSiteLimit };
+  enum class Result : uint8_t {
+    kAllowed,
+    kDestinationLimit,
+    kDestinationLimitByOtherPorts,  ///< The destination's address sends this port no more queries than a browser does.
+    kSiteLimit,
+  };
 
   struct Reply {
     Address destination;
     size_t size = 0;           ///< Of the IP packet.
     bool is_verified = false;  ///< The query had the filters' cookie, so its source is not spoofed.
+    Endpoint server;
   };
 
   explicit ReflectionLimiter(const KeyedHash& hash) : hash_(hash) {}
@@ -26,13 +32,20 @@ class ReflectionLimiter {
   Result charge_reply(const Reply& reply, TokenBucket& port_share, const rules::SiteLimits& limits,
                       uint32_t filters_in_use, BucketTime now);
 
-  void prefault_memory() const { buckets_.prefault(); }
+  void prefault_memory() const {
+    buckets_.prefault();
+    pair_buckets_.prefault();
+  }
 
  private:
   TokenBucket& find_bucket(const Address& address, int ipv4_length, int ipv6_length, bool is_verified) const;
+  /// Counts a query, and returns whether its address exceeds a browser's rate at its port.
+  bool add_pair_query(const Reply& reply, BucketTime now);
 
   const KeyedHash& hash_;
   HugeArray<TokenBucket> buckets_{size_t{1} << 18};
+  /// By destination and port. Only the queries of destinations that are near their limit count.
+  HugeArray<TokenBucket> pair_buckets_{size_t{1} << 18};
   alignas(64) TokenBucket site_bucket_{};
 };
 

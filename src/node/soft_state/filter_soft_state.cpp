@@ -34,10 +34,15 @@ void FilterSoftState::handle_message(NodeId source, const soft_state::Message& m
   if (const auto* list = std::get_if<soft_state::HintList>(&message)) {
     state_.add_hints(list->hints, context.now);
     for (const Hint& hint : list->hints) received_hint_counts_.at(static_cast<size_t>(hint.kind)).add(1);
+    // A tracker's message has hints of one kind.
+    if (context.other_trackers[source] && !list->hints.empty() && list->hints.front().kind == HintKind::kActiveFlow) {
+      active_flow_log_.append_flows(list->hints, context);
+    }
   } else if (const auto* request = std::get_if<soft_state::RouteChange>(&message)) {
     // A returning filter takes no traffic yet, so it has time for them.
     if (!request->is_drain) {
-      for (auto* log : {&handover_log_, &answer_log_}) log->send_all_flows(soft_state::NodeSet().set(source), context);
+      for (auto* log : {&handover_log_, &answer_log_, &active_flow_log_})
+        log->send_all_flows(soft_state::NodeSet().set(source), context);
       send_recent_replies(source, context);
     }
     handover_log_.start_streaming(context.now);
@@ -47,10 +52,15 @@ void FilterSoftState::handle_message(NodeId source, const soft_state::Message& m
     announcer_.handle_reply(source, *reply);
   } else if (const auto* report = std::get_if<soft_state::FragmentReport>(&message)) {
     fragment_exchange_.handle_report(source, *report, context.now);
+  } else if (const auto* echo = std::get_if<soft_state::FragmentEcho>(&message)) {
+    fragment_exchange_.handle_echo(source, *echo, context.now);
+  } else if (const auto* time = std::get_if<soft_state::SourceReportTime>(&message)) {
+    delay_detectors_.at(source).record_message(time->send_time, context.now);
   } else if (const auto* probe_replies = std::get_if<soft_state::ProbeReplyList>(&message)) {
     if (context.rules == nullptr) return;
     for (const ProbeReply& probe_reply : probe_replies->replies) {
-      probe_reply_receiver_.receive_reply(probe_reply, *context.rules, context.now);
+      probe_reply_receiver_.receive_reply(probe_reply, *context.rules, context.now,
+                                          delay_detectors_.at(source).get_delay());
     }
   } else if (const auto* sources = std::get_if<soft_state::SourceReport>(&message)) {
     state_.source_gate.add_notices(sources->notices, context.now);
@@ -98,6 +108,7 @@ void FilterSoftState::send_new_flows(const Context& context) {
   answer_log_.send_flows(context);
   handover_log_.append_flows(std::move(flows), context);
   handover_log_.send_flows(context);
+  active_flow_log_.send_flows(context);
 }
 
 void FilterSoftState::send_recent_replies(NodeId target, const Context& context) const {

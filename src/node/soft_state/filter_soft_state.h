@@ -12,6 +12,7 @@
 #include "filter/shared_state.h"
 #include "node/soft_state/soft_state_handler.h"
 #include "node/workers/packet_plane.h"
+#include "soft_state/delay_detector.h"
 #include "soft_state/handover_log.h"
 #include "soft_state/route_announcer.h"
 
@@ -68,12 +69,15 @@ class FilterSoftState final : public SoftStateHandler {
   bool is_handover_sparse_ = false;
   /// It always streams: Linux gives each IPv6 SYN a new flow label, so the next one may reach any filter.
   soft_state::HandoverLog answer_log_;
+  /// The trackers' hints, which a tracker forgets when it restarts. It never streams.
+  soft_state::HandoverLog active_flow_log_{get_hint_lifetime(HintKind::kActiveFlow)};
   Instant answer_time_ = Instant::min();
   soft_state::RouteAnnouncer announcer_;
   filter::UsageExchange usage_exchange_{state_.rate_meter, state_.site_limits};
   filter::BudgetExchange budget_exchange_{state_};
   filter::FragmentExchange fragment_exchange_{state_.fragment_buffer};
   filter::ProbeReplyReceiver probe_reply_receiver_{state_};
+  std::array<soft_state::DelayDetector, kNodeCountMax> delay_detectors_;  ///< By sender.
   bool was_serving_ = false;
   bool is_loading_ = true;
   std::atomic<Handover> handover_ = Handover::kIdle;

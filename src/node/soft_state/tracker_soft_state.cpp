@@ -16,6 +16,8 @@ void TrackerSoftState::handle_message(NodeId source, const soft_state::Message& 
   const auto* request = std::get_if<soft_state::RouteChange>(&message);
   if (request == nullptr) return;
   const auto target = soft_state::NodeSet().set(source);
+  // It is the filter's baseline for the delay of the first probe reply.
+  context.send_message(target, soft_state::SourceReportTime{context.now});
   context.send_hints(target, active_flows_.list_hints());
   context.send_message(target, soft_state::RouteChangeReply{request->request_id});
 }
@@ -53,8 +55,9 @@ Duration TrackerSoftState::send_pending(const soft_state::Context& context) {
 void TrackerSoftState::send_probe_replies(const soft_state::Context& context) {
   for (TrackerHintQueues& queues : queues_) {
     soft_state::ProbeReplyList list;
-    if (queues.probe_replies.pop(std::back_inserter(list.replies)) != 0)
-      context.send_message(context.other_filters, list);
+    if (queues.probe_replies.pop(std::back_inserter(list.replies)) == 0) continue;
+    context.send_message(context.other_filters, soft_state::SourceReportTime{context.now});
+    context.send_message(context.other_filters, list);
   }
 }
 

@@ -41,6 +41,7 @@ CompiledService compile_service(const Spec& spec, const PolicyGroup& group, Tran
   compiled.timeout_class = service->timeout_class.value_or(compiled.timeout_class);
   compiled.entry_index = static_cast<uint16_t>(std::ranges::find(group, policy) - group.begin());
   compiled.entry_service_count = static_cast<uint16_t>(policy->services.size());
+  compiled.port_flood_rate = find_port_flood_rate(profile);
   compiled.is_open = true;
   return compiled;
 }

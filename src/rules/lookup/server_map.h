@@ -29,6 +29,7 @@ struct CompiledService {
   Range ports{1, 0};                     ///< As listed; narrower services may take some of them. Empty if closed.
   uint16_t entry_index = 0;              ///< Of its server entry, among those that share the address.
   uint16_t entry_service_count = 0;      ///< The services of that entry. 0 if closed.
+  uint16_t port_flood_rate = 0;          ///< See find_port_flood_rate.
   TimeoutClass timeout_class = TimeoutClass::kUdp;
   bool is_open = false;  ///< False for a port that no service lists: it has the default profile and class.
   /// Selects one of an address's few counters of load. For TCP, the next index is for the SYNs.

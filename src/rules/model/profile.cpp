@@ -1,6 +1,8 @@
 // The binary encoding of profiles, and the shipped profiles.
 #include "rules/model/profile.h"
 
+#include <map>
+
 #include "config/toml_reader.h"
 
 namespace seawall::rules {
@@ -64,13 +66,26 @@ std::vector<Profile> parse_shipped_profiles() {
   return profiles;
 }
 
-std::vector<CachedQuery> parse_shipped_cached_queries() {
+struct ShippedQueries {
+  std::vector<CachedQuery> cached_queries;
+  std::map<std::string, uint16_t, std::less<>> port_flood_rates;
+};
+
+ShippedQueries parse_shipped_queries() {
   constexpr std::string_view kText =
 #include "rules/shipped_queries.inc"
       ;
   const TomlDocument document = TomlDocument::parse(kText, "queries.toml");
-  std::vector<CachedQuery> queries = parse_cached_queries(document.get_root());
+  ShippedQueries queries{parse_cached_queries(document.get_root())};
+  for (const TomlValue& rate : document.get_root().get_table("port_flood_rates").get_entries()) {
+    queries.port_flood_rates.emplace(rate.get_key(), rate.as_integer<uint16_t>(1, UINT16_MAX));
+  }
   document.refuse_unknown_keys();
+  return queries;
+}
+
+const ShippedQueries& get_shipped_queries() {
+  static const ShippedQueries queries = parse_shipped_queries();
   return queries;
 }
 
@@ -100,9 +115,12 @@ void validate_cached_query(const CachedQuery& query) {
   }
 }
 
-const std::vector<CachedQuery>& get_shipped_cached_queries() {
-  static const std::vector<CachedQuery> queries = parse_shipped_cached_queries();
-  return queries;
+const std::vector<CachedQuery>& get_shipped_cached_queries() { return get_shipped_queries().cached_queries; }
+
+uint16_t find_port_flood_rate(const Profile& profile) {
+  const auto& rates = get_shipped_queries().port_flood_rates;
+  const auto rate = rates.find(profile.name);
+  return profile.cached_queries || rate == rates.end() ? 0 : rate->second;
 }
 
 PatternList::PatternList(std::vector<PacketPattern> patterns) : patterns_(std::move(patterns)) {

@@ -221,6 +221,10 @@ std::string format_masked_bytes(std::span<const MaskedByte> bytes);
 
 /// Reads the table `[profiles.NAME]`.
 Profile parse_profile(std::string name, const TomlTable& table);
+/// Returns the entry of `port_flood_rates` in profiles/queries.toml. Returns 0 if there is none, or if `profile` has
+/// its own `cached_queries`.
+std::uint16_t find_port_flood_rate(const Profile& profile);
+
 /// Reads the key `cached_queries` of `table`.
 std::vector<CachedQuery> parse_cached_queries(const TomlTable& table);
 /// Returns the TOML lines below the table's header.

@@ -372,6 +372,64 @@ TEST(SplitFragments, OfAPlayerOutrankAFloodFromOtherAddressesWithSessionsBesideA
   }
 }
 
+TEST(SplitFragments, OfABurstStayWithinTheDistanceThatLinuxReassembles) {
+  const PacketSpec flow = make_udp(kPlayer, 5000);
+  for (const auto& [datagram_count, fragment_count] : {std::pair{16, 11}, {100, 2}, {3, 100}}) {
+    for (const Duration delay : {0ms, 3ms}) {
+      FragmentSite site(2);
+      site.add_session(flow);
+      for (FragmentSite::Node& node : site.nodes) node.send_delay = delay;
+      for (int index = 0; index < datagram_count; ++index)
+        site.send_fragments(build_fragments(flow, index, fragment_count, 600));
+      site.advance_time(50ms);
+      EXPECT_EQ(site.count_complete_datagrams(kPlayer), datagram_count);
+      EXPECT_LE(site.fragment_distance_max, 64) << datagram_count;
+      for (const FragmentSite::Node& node : site.nodes) EXPECT_TRUE(node.test.state.fragment_buffer.is_empty());
+    }
+  }
+}
+
+TEST(SplitFragments, AboveTheRateOfTheWindowAreOnlyDelayed) {
+  const PacketSpec flow = make_udp(kPlayer, 5000);
+  FragmentSite site(2, "[limits.default]\nsession_cap = 'off'");
+  site.add_session(flow);
+  for (FragmentSite::Node& node : site.nodes) node.send_delay = 2ms;
+  for (uint16_t number = 0; number < 3000; ++number, site.advance_time(300us)) {
+    site.send_fragments(build_fragments(flow, number, 11));
+  }
+  site.advance_time(200ms);
+  EXPECT_EQ(site.count_complete_datagrams(kPlayer), 3000);
+}
+
+TEST(SplitFragments, OfSessionsPassWhileOneDirectionBetweenTheirFiltersIsCutOrSlow) {
+  const PacketSpec flow = make_udp(kPlayer, 5000);
+  for (const auto& delays : {std::array<Duration, 2>{Duration::max(), 0s}, {0s, Duration::max()}, {1100ms, 1100ms}}) {
+    FragmentSite site(2);
+    site.add_session(flow);
+    for (const size_t index : {0, 1}) site.nodes[index].send_delay = delays.at(index);
+    for (uint16_t number = 0; number < 100; ++number, site.advance_time(50ms))
+      site.send_fragments(build_fragments(flow, number));
+    EXPECT_EQ(site.count_complete_datagrams(kPlayer), 100);
+
+    for (FragmentSite::Node& node : site.nodes) node.send_delay = 0s;
+    site.advance_time(3s);
+    site.send_fragment(build_fragments(flow, 100)[0]);
+    site.advance_time(100ms);
+    EXPECT_EQ(site.count_incomplete_datagrams(), 0);
+  }
+}
+
+TEST(SplitFragments, StayHeldWhenAFilterRestarts) {
+  const PacketSpec flow = make_udp(kPlayer, 5000);
+  FragmentSite site(2);
+  site.add_session(flow);
+  site.advance_time(2050ms);
+  std::construct_at(&site.nodes[1].exchange, site.nodes[1].test.state.fragment_buffer);
+  site.send_fragment(build_fragments(flow, 1)[0]);
+  site.advance_time(1500ms);
+  EXPECT_EQ(site.count_incomplete_datagrams(), 0);
+}
+
 TEST(SplitFragments, StayHeldWhenAFilterCrashes) {
   FragmentSite site(3);
   site.add_session(kFlow);

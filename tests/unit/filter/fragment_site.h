@@ -36,6 +36,7 @@ class FragmentSite {
     FragmentExchange exchange{test.state.fragment_buffer};
     bool is_connected = true;  ///< To the other filters.
     bool is_used = true;       ///< By the routers.
+    Duration send_delay{};     ///< Of its messages to the other filters. With the maximum they are lost.
   };
 
   explicit FragmentSite(size_t filter_count = 1, const std::string& more_rules = "") {
@@ -86,6 +87,8 @@ class FragmentSite {
   std::map<Reason, int> counts;
   std::vector<Bytes> forwarded;  ///< The first kRecordedCountMax packets.
   size_t notice_count = 0;
+  /// The most fragments from one of a datagram to its next one. Linux allows 64 for each source.
+  size_t fragment_distance_max = 0;
 
  private:
   static constexpr size_t kRecordedCountMax = 1000;
@@ -94,6 +97,12 @@ class FragmentSite {
     std::set<uint16_t> offsets;
     size_t received_size = 0;
     size_t size = SIZE_MAX;
+    size_t last_position = 0;
+  };
+  struct SentMessage {
+    NodeId source;
+    NodeId target;
+    soft_state::EncodedMessage encoded;
   };
 
   void run_sweeps() {
@@ -108,11 +117,24 @@ class FragmentSite {
       context.other_filters = soft_state::NodeSet((uint64_t{1} << nodes.size()) - 1).reset(index);
       context.send_encoded = [&](NodeId target, const soft_state::EncodedMessage& message) {
         if (!nodes[index].is_connected || !nodes[target].is_connected) return;
-        const auto report = std::get<soft_state::FragmentReport>(soft_state::decode_message(*message));
-        notice_count += report.notices.size();
-        nodes[target].exchange.handle_report(index, report, now_);
+        if (nodes[index].send_delay == Duration::max()) return;
+        messages_.emplace(now_ + nodes[index].send_delay, SentMessage{static_cast<NodeId>(index), target, message});
       };
       nodes[index].exchange.send_reports(context);
+      deliver_messages();
+    }
+  }
+
+  void deliver_messages() {
+    for (; !messages_.empty() && messages_.begin()->first <= now_; messages_.erase(messages_.begin())) {
+      const auto& [source, target, encoded] = messages_.begin()->second;
+      const soft_state::Message message = soft_state::decode_message(*encoded);
+      if (const auto* report = std::get_if<soft_state::FragmentReport>(&message)) {
+        notice_count += report->notices.size();
+        nodes[target].exchange.handle_report(source, *report, now_);
+      } else {
+        nodes[target].exchange.handle_echo(source, std::get<soft_state::FragmentEcho>(message), now_);
+      }
     }
   }
 
@@ -131,6 +153,11 @@ class FragmentSite {
     const auto [key, range] = read_fragment_header(packet);
     const auto position = incomplete_datagrams_.try_emplace({key.source, key.identification}).first;
     Reassembly& datagram = position->second;
+    ++fragment_count_;
+    if (!datagram.offsets.empty()) {
+      fragment_distance_max = std::max(fragment_distance_max, fragment_count_ - datagram.last_position);
+    }
+    datagram.last_position = fragment_count_;
     EXPECT_TRUE(datagram.offsets.insert(range.offset).second) << "a duplicate at offset " << range.offset;
     datagram.received_size += range.size;
     if (range.is_last) datagram.size = range.get_end();
@@ -141,6 +168,8 @@ class FragmentSite {
 
   Instant now_{std::chrono::hours(1)};
   Instant sweep_time_;
+  std::multimap<Instant, SentMessage> messages_;  ///< By their arrival time.
+  size_t fragment_count_ = 0;
   std::map<std::pair<Address, uint32_t>, Reassembly> incomplete_datagrams_;
   std::map<Address, int> complete_counts_;
 };

@@ -30,19 +30,27 @@ class QuerySite : public TestFilter {
  public:
   using TestFilter::TestFilter;
 
-  /// Returns what `client` receives for `payload`, from the filter or from the server.
+  using Datagrams = std::vector<std::string>;
+
+  /// Returns the last datagram of exchange_datagrams.
   std::optional<std::string> send_query(const Endpoint& client, const std::string& payload) {
+    const Datagrams replies = exchange_datagrams(client, payload);
+    return replies.empty() ? std::nullopt : std::optional(replies.back());
+  }
+
+  /// Returns what `client` receives for `payload`, from the filter or from the server.
+  Datagrams exchange_datagrams(const Endpoint& client, const std::string& payload) {
     PacketSpec spec = make_udp(client.address, client.port, server.address, server.port);
     spec.payload = to_byte_view(payload);
     const Bytes datagram = build_datagram(spec);
     const Verdict verdict = classify_datagram(datagram);
     ++reason_counts[verdict.reason];
-    std::optional<std::string> reply;
-    if (verdict.is_forwarded()) reply = run_server(payload);
+    Datagrams replies;
+    if (verdict.is_forwarded()) replies = deliver_query(payload);
     if (verdict.reason == Reason::kChallenged) {
       Bytes challenge = datagram;
       const size_t size = state.challenge.write_challenge(parse(datagram), table.get_clock().tick, challenge);
-      reply = to_string_view(challenge).substr(size - 9, 9);
+      replies.emplace_back(to_string_view(challenge).substr(size - 9, 9));
     }
     filter.get_query_responder().take_packets([&](const GeneratedPacket& generated) {
       const Packet packet = parse(generated.datagram);
@@ -50,19 +58,21 @@ class QuerySite : public TestFilter {
       if (is_probe_address(packet.source)) {
         last_probe = {{packet.source, packet.destination, packet.source_port, packet.destination_port},
                       {text.begin(), text.end()}};
-        if (const auto probe_reply = run_server(text)) report_reply(last_probe.key, *probe_reply);
+        for (const std::string& reply : deliver_query(text)) {
+          report_reply(last_probe.key, reply.size() > kProbeReplySizeMax ? "" : reply);
+        }
         return;
       }
       EXPECT_EQ((Endpoint{packet.source, packet.source_port}), server);
       EXPECT_EQ((Endpoint{packet.destination, packet.destination_port}), client);
       reflected_byte_count += packet.ip_length;
-      reply = text;
+      replies.push_back(text);
     });
-    return reply;
+    return replies;
   }
 
   void report_reply(const SessionKey& key, const std::string& payload) {
-    receiver.receive_reply({key, {payload.begin(), payload.end()}}, *context.rules, context.now);
+    receiver.receive_reply({key, {payload.begin(), payload.end()}}, *context.rules, context.now, reply_delay);
   }
 
   /// Sends a query per flood_interval, from `get_source(number)`.
@@ -86,6 +96,10 @@ class QuerySite : public TestFilter {
   bool is_server_running = true;
   bool has_a2s_challenge = true;
   Duration reply_interval = 0s;  ///< The server drops a getinfo that comes sooner after the last.
+  Duration reply_delay = 0s;     ///< Of the replies to probes, between the tracker and the filter.
+  /// By the prefix of an A2S request: what the server sends instead of its usual datagram.
+  std::map<std::string, Datagrams> a2s_replies;
+  std::function<bool()> try_take_server_token = [] { return true; };  ///< The server's own limit on all packets.
   ProbeReply last_probe;
   std::map<Reason, int> reason_counts;
   int64_t reflected_byte_count = 0;
@@ -97,14 +111,27 @@ class QuerySite : public TestFilter {
     return packet;
   }
 
+  Datagrams deliver_query(const std::string& query) {
+    if (!is_server_running || !try_take_server_token()) return {};
+    const bool is_info = query.starts_with(kInfoRequest);
+    const bool lacks_cookie = (has_a2s_challenge || !is_info) && !query.ends_with("COOK");
+    for (const auto& [prefix, replies] : a2s_replies) {
+      if (query.starts_with(prefix)) return lacks_cookie ? Datagrams{kHeader + "ACOOK"} : replies;
+    }
+    const std::optional<std::string> reply = run_server(query);
+    return reply ? Datagrams{*reply} : Datagrams{};
+  }
+
   std::optional<std::string> run_server(const std::string& query) {
-    if (!is_server_running) return std::nullopt;
+    if (query == kHeader + "W") return kHeader + "ACOOK";
+    if (query == kHeader + "getchallenge") return kHeader + "challengeResponse";
+    if (query == kHeader + "getstatus") return kHeader + "statusResponse\n\\hostname\\" + server_name;
     if (query.starts_with(kHeader + "getinfo ")) {
       if (context.now < next_reply_time_) return std::nullopt;
       next_reply_time_ = context.now + reply_interval;
       return kHeader + "infoResponse\n\\challenge\\" + query.substr(12) + "\\hostname\\" + server_name;
     }
-    if (query.starts_with("\x01")) return "\x1c" + query.substr(1, 8) + "SERVERID" + kMagic + server_name;
+    if (query[0] == 1 || query[0] == 2) return "\x1c" + query.substr(1, 8) + "SERVERID" + kMagic + server_name;
     if (query.starts_with("\xfe\xfd\x09")) return "\x09" + query.substr(3, 4) + "-5\0"s;
     if (query.starts_with("\xfe\xfd\x00"s) && query.substr(7, 4) == "\xff\xff\xff\xfb") {
       return "\0"s + query.substr(3, 4) + (query.size() == 15 ? "splitnum\0\x80\0"s : "") + server_name;
@@ -350,6 +377,253 @@ TEST(QueryCache, SendsNothingWhereItIsOff) {
     EXPECT_EQ(site.filter.get_query_responder().get_probe_count(), 0) << rules;
   }
 }
+
+TEST(QueryCache, CountsTheDelayOfAReplyTowardsItsLifetime) {
+  QuerySite site;
+  site.reply_delay = 3s;
+  site.send_flood(kGetInfo, 500ms);
+  site.is_server_running = false;
+  EXPECT_NE(site.send_query(kBrowser, kGetInfo), std::nullopt);
+  site.send_flood(kGetInfo, 2s);
+  EXPECT_EQ(site.send_query(kBrowser, kGetInfo), std::nullopt);
+}
+
+using Datagrams = QuerySite::Datagrams;
+
+const std::string kPlayerRequest = kHeader + "U";
+const std::string kRulesRequest = kHeader + "V";
+const Datagrams kHybridInfo{kHeader + "mold", kHeader + "Inew"};
+const Datagrams kSourceParts{"\xfe\xff\xff\xffIDID\x02\x00"s + std::string(1200, 'a'), "\xfe\xff\xff\xffIDID\x02\x01z"};
+const Datagrams kGoldSrcParts{"\xfe\xff\xff\xffIDID\x03x", "\xfe\xff\xff\xffIDID\x13y", "\xfe\xff\xff\xffIDID\x23z"};
+const Datagrams kLargeRules{kHeader + "E" + std::string(4000, 'a')};
+
+TEST(QueryCache, StoresOnlyCompleteReplies) {
+  for (const Datagrams& parts : {Datagrams{kSourceParts[0]},
+                                 {kSourceParts[1], kSourceParts[1]},
+                                 {kGoldSrcParts[0], kGoldSrcParts[2]},
+                                 {kSourceParts[0], "\xfe\xff\xff\xffXXXX\x02\x01z"},
+                                 {kHeader + "lYou are banned"},
+                                 {kHybridInfo[0], kHeader + "I" + kLargeRules[0]},
+                                 {kHeader + "m" + kLargeRules[0], kHybridInfo[1]},
+                                 {"\xfe\xff\xff\xff"},
+                                 {kHeader}}) {
+    QuerySite site;
+    site.has_a2s_challenge = false;
+    site.a2s_replies[kInfoRequest] = parts;
+    site.send_flood(kInfoRequest, 500ms);
+    EXPECT_GT(site.filter.get_query_responder().get_probe_count(), 0);
+    EXPECT_EQ(site.reflected_byte_count, 0) << testing::PrintToString(parts);
+  }
+}
+
+TEST(QueryCache, FollowsTheFormOfAReply) {
+  QuerySite site;
+  site.has_a2s_challenge = false;
+  site.flood_interval = 250us;
+  const Datagrams reversed_parts(kGoldSrcParts.rbegin(), kGoldSrcParts.rend());
+  for (const Datagrams& reply : {kHybridInfo, kSourceParts, reversed_parts, Datagrams{kHybridInfo[0]}}) {
+    site.a2s_replies[kInfoRequest] = reply;
+    site.is_server_running = true;
+    site.send_flood(kInfoRequest, 2100ms);
+    site.is_server_running = false;
+    EXPECT_EQ(site.exchange_datagrams(kBrowser, kInfoRequest), reply == reversed_parts ? kGoldSrcParts : reply);
+  }
+}
+
+TEST(QueryCache, AbsorbsAFloodOfReplayedCookies) {
+  QuerySite site;
+  site.send_flood(kInfoRequest + "COOK", 2s);
+  site.send_flood(kInfoRequest + "COOK", 1s);
+  EXPECT_EQ(site.reason_counts[Reason::kChallenged], 20'000);
+}
+
+TEST(QueryCache, LeavesTheBrowsersOfAQuietGoldSrcServerToIt) {
+  QuerySite site("[[server]]\naddress = '203.0.113.10'\nservices = ['udp/27015:goldsrc']");
+  site.context.filters_in_use = 16;
+  for (int browser = 0; browser < 10; ++browser, site.context.now += 5s)
+    site.send_flood(kInfoRequest, 6 * site.flood_interval);
+  EXPECT_EQ(site.filter.get_query_responder().get_probe_count(), 0);
+}
+
+/// Returns whether the client at an endpoint gets what it asks for. No client retransmits.
+using Client = std::function<bool(QuerySite&, const Endpoint&)>;
+
+bool has_reply(const Datagrams& replies, const std::string& prefix) {
+  return std::ranges::any_of(replies, [&](const std::string& reply) { return reply.starts_with(prefix); });
+}
+
+Client make_single_query(const std::string& request, const std::string& reply_prefix) {
+  return [=](QuerySite& site, const Endpoint& client) {
+    return has_reply(site.exchange_datagrams(client, request), reply_prefix);
+  };
+}
+
+/// It gets one cookie with `request`, and uses it after `delay` for the players and the rules.
+Client make_one_challenge_client(const std::string& request, const Datagrams& rules, const std::string& flood = "",
+                                 Duration delay = 0s) {
+  return [=](QuerySite& site, const Endpoint& client) {
+    const std::string challenge = site.send_query(client, request).value_or("");
+    if (!challenge.starts_with(kHeader + "A")) return false;
+    site.send_flood(flood, delay);
+    return has_reply(site.exchange_datagrams(client, kPlayerRequest + challenge.substr(5)), kHeader + "D") &&
+           site.exchange_datagrams(client, kRulesRequest + challenge.substr(5)) == rules;
+  };
+}
+
+/// It answers up to two challenges at each request.
+bool run_current_a2s_client(QuerySite& site, const Endpoint& client) {
+  std::string cookie;
+  return std::ranges::all_of(std::array{kInfoRequest, kPlayerRequest, kRulesRequest}, [&](const std::string& request) {
+    for (int attempt = 0; attempt < 3; ++attempt) {
+      const auto reply =
+          site.send_query(client, request + (cookie.empty() && request != kInfoRequest ? kHeader : cookie));
+      if (!reply || !reply->starts_with(kHeader + "A")) return reply.has_value();
+      cookie = reply->substr(5);
+    }
+    return false;
+  });
+}
+
+Client make_minecraft_client(const std::string& padding, Duration delay = 0s) {
+  return [=](QuerySite& site, const Endpoint& client) {
+    const std::optional<std::string> challenge = site.send_query(client, kHandshake);
+    if (!challenge) return false;
+    site.send_flood(kHandshake, delay);
+    return site.send_query(client, "\xfe\xfd\x00SESS"s + encode_cookie(challenge->substr(5)) + padding).has_value();
+  };
+}
+
+enum class ServerLimit : uint8_t { kNone, kGoldSrc, kQuake3 };
+
+struct ClientForm {
+  std::string name;
+  std::string profile;
+  std::string flood;
+  Client client;
+  std::map<std::string, Datagrams> a2s_replies;
+  int flood_rate = 4000;
+  int client_count = 100;
+  ServerLimit server_limit = ServerLimit::kNone;
+  bool has_info_challenge = true;
+  std::string site_limits;
+  bool is_left_to_admission = false;  ///< Otherwise every client is answered.
+};
+
+void PrintTo(const ClientForm& form, std::ostream* output) { *output << form.name; }
+
+int count_answered_clients(const ClientForm& form, bool has_cache) {
+  QuerySite site("[[server]]\naddress = '203.0.113.10'\nservices = ['udp/27015:" + form.profile + "']\n[site]\n" +
+                 (has_cache ? form.site_limits : "query_reply_bytes_per_second = 0"));
+  site.a2s_replies = form.a2s_replies;
+  site.has_a2s_challenge = form.has_info_challenge;
+  site.flood_interval = Duration(1s) / form.flood_rate;
+  TokenBucket quake3_bucket{};
+  std::map<int64_t, int> counts_by_minute;
+  site.try_take_server_token = [&] {
+    if (form.server_limit == ServerLimit::kGoldSrc)
+      return ++counts_by_minute[site.context.now.time_since_epoch() / 1min] <= 1800;
+    return form.server_limit == ServerLimit::kNone ||
+           quake3_bucket.try_take(to_bucket_time(site.context.now), kBucketSecond / 10, kBucketSecond * 9 / 10);
+  };
+  site.send_flood(form.flood, form.flood_rate < 100 ? 50s : 5s);
+  const Duration client_interval = form.server_limit == ServerLimit::kNone ? 10ms : 400ms;
+  int answered_count = 0;
+  for (int index = 0; index < form.client_count; ++index) {
+    answered_count += static_cast<int>(form.client(site, {Address::from_ipv4(0xc6120001 + index * 256), 40'000}));
+    site.send_flood(form.flood, client_interval + index % 3 * site.flood_interval);
+  }
+  return answered_count;
+}
+
+std::vector<ClientForm> list_client_forms() {
+  const std::string player_request = kPlayerRequest + kHeader;
+  const auto with_rules = [](const Datagrams& rules) { return std::map{std::pair{kRulesRequest, rules}}; };
+  const Client join = make_single_query(kHeader + "getchallenge", kHeader + "challengeResponse");
+  const Client old_info_client = make_single_query(kInfoRequest, kHeader + "m");
+  const std::string ping = make_ping("TIMETIME");
+  // One address polls a port beside another one, at which it has spent its limit on reflection.
+  const Client monitor = [ping](QuerySite& site, const Endpoint& client) {
+    const Endpoint server = site.server;
+    site.server.port = 27'016;
+    site.send_flood(ping, 2s, [&](uint32_t /*number*/) { return client.address; });
+    site.server = server;
+    site.send_flood(ping, 500ms);
+    site.server.port = 27'016;
+    site.send_flood(ping, 50ms, [&](uint32_t /*number*/) { return client.address; });
+    site.server = server;
+    return site.send_query(client, ping).has_value();
+  };
+  return {
+      {"CurrentA2sClient", "source", kInfoRequest, run_current_a2s_client, with_rules(kSourceParts)},
+      {"CurrentA2sClientOfLargeRules", "source", kInfoRequest, run_current_a2s_client, with_rules(kLargeRules)},
+      {.name = "OldInfoOfBothFormats",
+       .profile = "goldsrc",
+       .flood = kInfoRequest,
+       .client = old_info_client,
+       .a2s_replies = {{kInfoRequest, kHybridInfo}},
+       .has_info_challenge = false},
+      {.name = "OldInfoAboveTheSiteLimit",
+       .profile = "source",
+       .flood = kInfoRequest,
+       .client = old_info_client,
+       .a2s_replies = {{kInfoRequest, kHybridInfo}},
+       .has_info_challenge = false,
+       .site_limits = "query_reply_bytes_per_second = 10_000",
+       .is_left_to_admission = true},
+      {"OneChallengeForSourceParts", "source", kInfoRequest, make_one_challenge_client(player_request, kSourceParts),
+       with_rules(kSourceParts)},
+      {"OneChallengeForGoldSrcParts", "goldsrc", player_request,
+       make_one_challenge_client(player_request, kGoldSrcParts), with_rules(kGoldSrcParts)},
+      {"OneChallengeOfInfo", "source", kInfoRequest, make_one_challenge_client(kInfoRequest, kSourceParts),
+       with_rules(kSourceParts)},
+      {"OneChallengeForLargeRules", "source", kInfoRequest, make_one_challenge_client(player_request, kLargeRules),
+       with_rules(kLargeRules)},
+      {"OneChallengeAfter25Seconds", "source", kInfoRequest,
+       make_one_challenge_client(player_request, kSourceParts, kInfoRequest, 25s), with_rules(kSourceParts), 2500, 1},
+      {"ChallengeRequestOfQstat", "source", kInfoRequest, make_one_challenge_client(kHeader + "W", kSourceParts),
+       with_rules(kSourceParts)},
+      {"ChallengeRequestInAFloodOfCookies", "source", kInfoRequest + "COOK",
+       make_one_challenge_client(kHeader + "W", kSourceParts), with_rules(kSourceParts)},
+      {"PlayerRequestWithoutPlaceholder", "source", kInfoRequest,
+       make_one_challenge_client(kPlayerRequest, kSourceParts), with_rules(kSourceParts)},
+      {"CookieFromBeforeTheFlood", "source", kInfoRequest, make_single_query(kPlayerRequest + "COOK", kHeader + "D")},
+      {"BrowserOfLimitedGoldSrc", "goldsrc", kInfoRequest, run_current_a2s_client, with_rules(kGoldSrcParts), 40, 20,
+       ServerLimit::kGoldSrc},
+      {"JoinOfLimitedGoldSrc", "goldsrc", kInfoRequest, join, {}, 500, 20, ServerLimit::kGoldSrc},
+      {"GetInfoOfLimitedQuake3",
+       "quake3",
+       kGetInfo,
+       make_single_query(kGetInfo, kHeader + "infoResponse"),
+       {},
+       90,
+       20,
+       ServerLimit::kQuake3},
+      {"JoinOfLimitedQuake3", "quake3", kGetInfo, join, {}, 45, 20, ServerLimit::kQuake3},
+      {"UncachedGetStatus", "quake3", kGetInfo, make_single_query(kHeader + "getstatus", kHeader + "statusResponse")},
+      {"RakNetPing", "raknet", ping, make_single_query(ping, "\x1cTIMETIME")},
+      {"RakNetPingWithoutGuid", "raknet", ping, make_single_query(ping.substr(0, 25), "\x1cTIMETIME")},
+      {"RakNetPingForOpenConnections", "generic", ping, make_single_query("\x02" + ping.substr(1), "\x1cTIMETIME")},
+      {"MonitorOfSeveralPorts", "raknet', 'udp/27016:raknet", ping, monitor, {}, 4000, 5},
+      {"MinecraftBasicStatistics", "generic", kHandshake, make_minecraft_client("")},
+      {"MinecraftPaddedBasicStatistics", "generic", kHandshake, make_minecraft_client("\xff\xff\xff")},
+      {"MinecraftFullStatistics", "generic", kHandshake, make_minecraft_client("\0\0\0\0"s)},
+      {"MinecraftTokenAfter25Seconds", "generic", kHandshake, make_minecraft_client("", 25s), {}, 2500, 1},
+  };
+}
+
+class QueryClient : public testing::TestWithParam<ClientForm> {};
+
+TEST_P(QueryClient, IsAnsweredAsOftenAsWithoutTheCache) {
+  const ClientForm& form = GetParam();
+  const int uncached_count = count_answered_clients(form, /*has_cache=*/false);
+  const int cached_count = count_answered_clients(form, /*has_cache=*/true);
+  RecordProperty("counts", std::to_string(uncached_count) + " to " + std::to_string(cached_count));
+  // Admission picks among equal queries by their timing, so two runs differ by chance.
+  EXPECT_GE(cached_count, form.is_left_to_admission ? uncached_count * 9 / 10 : form.client_count)
+      << uncached_count << " without the cache";
+}
+
+INSTANTIATE_TEST_SUITE_P(, QueryClient, testing::ValuesIn(list_client_forms()), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace seawall::filter

@@ -24,6 +24,46 @@ TEST(FilterSoftState, SendsChallengeAnswersButNoProvisionalFlowsWithoutARouteCha
   for (const NodeId target : {1, 2}) EXPECT_EQ(context.sent_messages[target], std::vector<Message>{HintList{{answer}}});
 }
 
+TEST(FilterSoftState, PassesTheTrackersActiveFlowsToAReturningFilterWhileTheyLast) {
+  filter::TestFilter test;
+  TestContext context;
+  context.other_filters = 0b0110;
+  context.other_trackers = 0b1000;
+  FilterSoftState soft_state(test.state);
+  const Message tracker_hints = HintList{{{make_key(1), HintKind::kActiveFlow}}};
+  const Message filter_hints = HintList{{{make_key(2), HintKind::kActiveFlow}}};
+  soft_state.handle_message(3, tracker_hints, context);
+  soft_state.handle_message(2, filter_hints, context);
+  for (const int expected_count : {1, 0}) {
+    context.now += 9s;
+    soft_state.send_pending(context);
+    context.sent_messages.clear();
+    soft_state.handle_message(1, RouteChange{}, context);
+    EXPECT_EQ(std::ranges::count(context.sent_messages[1], tracker_hints), expected_count);
+    EXPECT_EQ(std::ranges::count(context.sent_messages[1], filter_hints), 0);
+  }
+}
+
+TEST(FilterSoftState, DatesAProbeReplyByItsTrackersClock) {
+  filter::TestFilter test;
+  TestContext context;
+  context.rules = test.context.rules;
+  FilterSoftState soft_state(test.state);
+  const filter::QueryKey key{{filter::kServer, filter::kGamePort}};
+  const uint32_t epoch = filter::ProbeToken::to_epoch(test.table.get_clock().tick);
+  const Endpoint source =
+      filter::ProbeToken::compute(test.state.query_cache.probe_key.get_keys().current, key, epoch, 0).get_source(true);
+  const ProbeReply reply{{source.address, filter::kServer, source.port, filter::kGamePort}, {255, 255, 255, 255, 'I'}};
+  soft_state.handle_message(3, SourceReportTime{Instant(7s)}, context);
+  const Instant send_time = context.now + 1s;
+  context.now += 4s;
+  soft_state.handle_message(3, SourceReportTime{Instant(8s)}, context);
+  soft_state.handle_message(3, ProbeReplyList{{reply}}, context);
+  const filter::ReplyCache::Slot* slot = test.state.query_cache.replies.find_slot(key);
+  ASSERT_NE(slot, nullptr);
+  EXPECT_EQ(slot->get_reply_time(), send_time);
+}
+
 /// Returns the soft state's timeout 2 s after a route change, beside a busy worker and `other_count` other filters.
 Duration stream_for_two_seconds(FilterSoftState& soft_state, TestContext& context, size_t other_count) {
   context.other_filters = ((uint64_t{1} << other_count) - 1) << 1;

@@ -13,6 +13,7 @@ TEST(SoftStateMessages, SurviveTheEncodingAndRefuseTruncation) {
            FlowUsageReport{7, {{1, 2, {3, 4, 5, 6}}}}, ReplacementQuery{2}, ReplacementOffer{},
            SourceReport{{{make_key(1), SourceEvent::kFlowClosed}, {ipv6_key, SourceEvent::kAtConnectionLimit}}},
            SourceReport{{{make_key(1), SourceEvent::kStatusRequest}}}, SourceReportTime{Instant(3s)},
+           FragmentEcho{Instant(4s), Instant(5s)},
            BudgetRequest{Instant(1s), {{ipv6_key.server, 1, Transport::kTcp, 2, 3}}},
            BudgetGrant{Instant(2s), {{ipv6_key.server, 4, Transport::kUdp, 5, 6}}},
            ProbeReplyList{{{make_key(1), {1, 2, 3}, 4}}}}) {

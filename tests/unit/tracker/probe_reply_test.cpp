@@ -22,7 +22,7 @@ TEST(ProbeReplies, AreReportedOnlyWholeAndAreNoEvidence) {
     std::vector<ProbeReply> replies;
     tracker.intake.get_probe_reply_collector().take_replies(tracker.now,
                                                             [&](const ProbeReply& reply) { replies.push_back(reply); });
-    EXPECT_EQ(replies, (std::vector<ProbeReply>{{key, payload}}));
+    EXPECT_EQ(replies, (std::vector<ProbeReply>{{key, payload}, {key, {}}}));
     EXPECT_EQ(tracker.count_hints(), 0);
     EXPECT_EQ(tracker.get_level(key), ProofLevel::kNone);
   }
