@@ -1,4 +1,4 @@
-# editors-6: a bare address at one of several URLs replaces its prefixes (open)
+# editors-6: a bare address at one of several URLs replaced its prefixes
 
 **Found by:** a model tester.
 
@@ -6,6 +6,11 @@
 
 **Cause:** `find_feed_hazards` compares the union of all URLs, and the set does not record which URL gave a prefix.
 
-**Fix:** None yet.
+**Fix:** The fetcher applies the rule for a replaced list to each part: one that has none of the listed prefixes needs a confirmation if the list loses over 20 prefixes.
+That minimum spares a URL with one changing address beside a list that varies a little. A size per URL in the rule set was rejected, because it needs a new format.
 
-**Test:** None: it needs an HTTP server.
+**Not covered:** A URL that had about 20 prefixes or fewer, or a message that names a listed address.
+
+**Test:** `test_a_bare_address_at_one_of_two_urls_needs_confirmation`.
+
+**Cost:** A copy of the list during its download.

@@ -53,6 +53,16 @@ def test_refreshes_reach_the_filters_also_after_a_failover(cluster, feed):
     wait_until(lambda: network.is_forwarded(nodes["filter-1"], CLIENT_PORT))
 
 
+def test_a_bare_address_at_one_of_two_urls_needs_confirmation(cluster, feed):
+    with run_feed_server() as other_feed:
+        other_feed.body = format_hosts(400).replace("198.18.", "198.19.")
+        push_feed(cluster, f'url = ["{feed.url}", "{other_feed.url}"]')
+        feed.body = "203.0.113.9\n"
+        assert "from 500 to 401" in cluster.run("rules", "update-list", "feed", expected_exit_code=1).stderr
+        cluster.run("rules", "update-list", "feed", "--confirm")
+    assert get_feed_state(cluster)["prefix_count"] == 401
+
+
 def test_a_failed_empty_or_drastic_update_keeps_the_list_and_warns(cluster, feed):
     push_feed(cluster, f'url = "{feed.url}"\nrefresh = "1s"')
     for status, body, error in (

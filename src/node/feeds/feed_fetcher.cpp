@@ -33,11 +33,20 @@ std::vector<Prefix> download_prefixes(const std::string& url, const FetchOptions
 
 std::vector<Prefix> fetch_feed(const std::string& name, const rules::Feed& feed, const FetchOptions& options) {
   const rules::FeedSource& source = feed.source;
+  const std::vector<Prefix>& listed = options.listed_prefixes;
+  const bool is_checked = !options.is_confirmed && feed.max_change_percent < 100;
   std::vector<Prefix> prefixes;
+  size_t kept_part_count = 0;
+  std::string replaced_part_name;
   const auto add_part = [&](const std::string& part_name, const auto& list_prefixes) {
     try {
       const std::vector<Prefix> part = list_prefixes();
-      if (part.empty() && !options.is_confirmed && feed.max_change_percent < 100) throw Error("the result is empty");
+      if (part.empty() && is_checked) throw Error("the result is empty");
+      if (std::ranges::any_of(part, [&](const Prefix& prefix) { return std::ranges::binary_search(listed, prefix); })) {
+        ++kept_part_count;
+      } else {
+        replaced_part_name = part_name;
+      }
       prefixes.insert(prefixes.end(), part.begin(), part.end());
     } catch (const HttpError&) {
       throw;  // From `reserve_memory`.
@@ -58,6 +67,15 @@ std::vector<Prefix> fetch_feed(const std::string& name, const rules::Feed& feed,
     add_part("the asns", [&] { return list_asn_networks(get_path(kDefaultAsnDatabase), source.asns); });
   if (prefixes.empty()) throw Error("cannot fetch the list {}: the result is empty", name);
   rules::sort_unique(prefixes);
+  // find_feed_hazards sees only the union, in which the other parts hide a message that parses as a list.
+  constexpr size_t kNegligibleLossCount = 20;
+  if (is_checked && kept_part_count > 0 && !replaced_part_name.empty() &&
+      prefixes.size() + kNegligibleLossCount < listed.size()) {
+    throw Error(
+        "{} of the list {} has none of its prefixes, and the list would shrink from {} to {}; check that source, "
+        "or confirm the update",
+        replaced_part_name, name, listed.size(), prefixes.size());
+  }
   return prefixes;
 }
 

@@ -20,6 +20,7 @@ inline constexpr size_t kFetchBytesMax = 2 * kTextFileBytesMax;
 
 struct FetchOptions {
   bool is_confirmed = false;
+  std::vector<Prefix> listed_prefixes;                       ///< The sorted prefixes that the result would replace.
   std::chrono::milliseconds timeout = kCommandFetchTimeout;  ///< Of each URL.
   std::stop_token stop_token;
   /// Runs before a reply's body or a database is stored, so a silent publisher holds no memory.
@@ -29,7 +30,8 @@ struct FetchOptions {
 };
 
 /// Returns the sorted prefixes of the feed `name`. Throws an Error if a part fails, if all have no prefix, or if one
-/// has none unless `is_confirmed` or the feed allows any change. The text omits the path and the credentials of a URL.
+/// has none, or none of `listed_prefixes` while the list shrinks, unless `is_confirmed` or the feed allows any change.
+/// The text omits the path and the credentials of a URL.
 std::vector<Prefix> fetch_feed(const std::string& name, const rules::Feed& feed, const FetchOptions& options);
 
 /// Fetches the feeds of `push` whose source `active` lacks. A rollback, and the first push of a cluster, whose `active`

@@ -104,11 +104,13 @@ rules::ChangeResult FeedUpdater::update_feed(const std::string& name, rules::Cha
   const rules::Feed feed = spec->feeds.at(name);
   rules::FeedUpdate update{
       .name = name, .source = feed.source, .expected_hash = rules::hash_feed_prefixes(spec->lists.at(name))};
+  std::vector<Prefix> listed_prefixes = spec->lists.at(name);
   spec.reset();  // The next activation frees it.
   const Instant start_time = read_clock();
   const auto reserve_memory = [&] { memory.reserve_bytes(estimate_rule_set_bytes(api_) + kFetchBytesMax); };
   update.prefixes = fetch_feed(name, feed,
                                {.is_confirmed = request.is_confirmed,
+                                .listed_prefixes = std::move(listed_prefixes),
                                 .timeout = response != nullptr ? kCommandFetchTimeout : kRefreshFetchTimeout,
                                 .stop_token = stop_token,
                                 .reserve_memory = reserve_memory,
