@@ -43,7 +43,7 @@ void Session::receive_packet(const ControlPacket& packet, Instant now) {
 }
 
 void Session::exclude_stall(Instant begin, Instant end) {
-  const Duration deferral_max = std::min(end - std::max(begin, last_receive_time_), detection_time_);
+  const Duration deferral_max = end - std::max(begin, last_receive_time_);
   const Instant deadline = std::min(end + timing_.interval, last_receive_time_ + detection_time_ + deferral_max);
   detection_deadline_ = std::max(detection_deadline_, deadline);
 }

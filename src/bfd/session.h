@@ -36,8 +36,8 @@ class Session {
   void receive_packet(const ControlPacket& packet, Instant now);
 
   /// Reports that this side did not run from `begin` to `end`. The stall may also have stopped the peer or the kernel's
-  /// receive path, so the detection timeout is deferred until one interval after `end`. The total deferral exceeds
-  /// neither the longest stall since the last packet nor the detection time.
+  /// receive path, so the detection timeout is deferred until one interval after `end`. The total deferral does not
+  /// exceed the longest stall since the last packet.
   void exclude_stall(Instant begin, Instant end);
 
   /// Applies the detection timeout and returns the next packet that is due. Call until it returns no value.

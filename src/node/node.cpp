@@ -47,6 +47,8 @@ std::vector<Endpoint> list_next_hops(const NodeState& state) {
 std::vector<BfdEndpoint> make_bfd_endpoints(NodeState& state, const OutputMonitor& output_monitor,
                                             bgp::Speaker& speaker) {
   const std::vector<Endpoint> routers = get_router_addresses(state);
+  // Between sites, a lease takes longer to renew than the deferral lasts.
+  const auto is_at_local_site = [&](const NodeConfig& node) { return node.site == state.get_node().site; };
   const auto make_endpoint = [&](const Endpoint& address, Health health_min) {
     return BfdEndpoint{
         .local_address = address,
@@ -63,7 +65,8 @@ std::vector<BfdEndpoint> make_bfd_endpoints(NodeState& state, const OutputMonito
               return state.is_bypassed() ||
                      state.get_workers().get_state()->lease.is_accurate_after(failure_time, read_clock());
             },
-        .get_health_deadline = [&state, health_min] { return state.get_workers().get_health_deadline(health_min); }};
+        .get_health_deadline = [&state, health_min] { return state.get_workers().get_health_deadline(health_min); },
+        .defers_withdrawal = std::ranges::all_of(state.get_cluster().nodes, is_at_local_site)};
   };
   return {make_endpoint(state.get_node().bfd_ready_address, Health::kReady),
           make_endpoint(state.get_node().bfd_usable_address, Health::kDegraded)};

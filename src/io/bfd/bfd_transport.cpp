@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "bfd/withdrawal_deferral.h"
 #include "io/bfd/bfd_socket.h"
 #include "io/clock.h"
 #include "io/thread/poll_timer.h"
@@ -74,12 +75,20 @@ class EndpointSessions {
 
   /// Evaluates the health callback, sends what is due and returns when it must be called again.
   Instant send_packets(bool is_stopping) {
+    using Action = bfd::WithdrawalDeferral::Action;
     const Instant now = read_clock();
-    const bool is_healthy = !is_stopping && (!endpoint_.is_healthy || endpoint_.is_healthy());
+    const bool reports_health = !is_stopping && (!endpoint_.is_healthy || endpoint_.is_healthy());
     const Instant poll_time = now + kHealthCheckInterval;
+    if (due_time_ < now) {
+      if (endpoint_.defers_withdrawal) deferral_.record_stall(due_time_, now);
+      for (auto& [address, peer] : peers_) peer.session.exclude_stall(due_time_, now);
+    }
+    const Action action = is_stopping ? Action::kSendDown
+                                      : deferral_.choose_action(reports_health, [this] { return may_recover(); }, now);
+    if (action == Action::kStaySilent) return due_time_ = std::min(poll_time, deferral_.get_deadline());
+    const bool is_healthy = action == Action::kSendUp;
     Instant deadline = is_healthy && endpoint_.get_health_deadline ? endpoint_.get_health_deadline() : poll_time;
     for (auto& [address, peer] : peers_) {
-      if (due_time_ < now) peer.session.exclude_stall(due_time_, now);
       const bool is_peer_held = is_held(peer);
       const bool is_healthy_for_peer =
           is_healthy && (!endpoint_.is_healthy_for_peer || endpoint_.is_healthy_for_peer(peer.index));
@@ -117,9 +126,8 @@ class EndpointSessions {
     return std::distance(first, peers_.upper_bound({source.address, UINT16_MAX})) == 1 ? &first->second : nullptr;
   }
 
-  bool is_held(const Peer& peer) const {
-    return !peer.is_up && endpoint_.may_recover && !endpoint_.may_recover(failure_time_);
-  }
+  bool may_recover() const { return !endpoint_.may_recover || endpoint_.may_recover(failure_time_); }
+  bool is_held(const Peer& peer) const { return !peer.is_up && !may_recover(); }
 
   void hold_if_failed(Peer& peer) {
     if (!endpoint_.may_recover || !peer.is_up || peer.session.get_state() == bfd::State::kUp) return;
@@ -149,6 +157,7 @@ class EndpointSessions {
   BfdEndpoint endpoint_;
   BfdReceiver receiver_;
   std::map<Endpoint, Peer> peers_;
+  bfd::WithdrawalDeferral deferral_;
   /// Of any session: a router whose session was already down cannot notice a pause of this node.
   Instant failure_time_ = Instant::min();
   Instant due_time_ = Instant::max();  ///< When the next call of send_packets is due.

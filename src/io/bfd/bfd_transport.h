@@ -27,6 +27,8 @@ struct BfdEndpoint {
   /// Optional. While the endpoint is healthy, returns when that ends unless it is renewed. The thread then sleeps
   /// until that instant at most, instead of polling; an earlier end needs `notify_health_change`.
   std::function<Instant()> get_health_deadline;
+  /// See bfd::WithdrawalDeferral. Set it only if the endpoint's health can be renewed within that time.
+  bool defers_withdrawal = false;
 };
 
 /// The state of one endpoint's sessions.

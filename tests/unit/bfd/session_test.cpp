@@ -100,7 +100,7 @@ TEST_F(BfdSessionTest, StallDefersTheDetectionTimeoutWithinItsBounds) {
     Duration stall_end;
     Duration expected_timeout;
   };
-  for (const Case& entry : {Case{10ms, 70ms, 90ms}, Case{10ms, 110ms, 120ms}, Case{55ms, 58ms, 63ms},
+  for (const Case& entry : {Case{10ms, 70ms, 90ms}, Case{10ms, 110ms, 130ms}, Case{55ms, 58ms, 63ms},
                             Case{0ms, 35ms, 60ms}, Case{-50ms, 0ms, 60ms}}) {
     Session session = router;
     const Instant last_packet_time = node_packets.back().first;
