@@ -11,4 +11,4 @@ the election, because it was already asking for votes. The successor therefore i
 
 **Test:** `SiteWithoutALinkToThePrimaryKeepsItsJoins` in `tests/unit/replication/flow_control_test.cpp`.
 
-**Cost:** One view change. A link that fails only from the primary toward the second site still stops that site's joins.
+**Cost:** One view change.

@@ -31,7 +31,7 @@ void Primary::advance_log(const SessionLimits* limits) {
   for (const NodeId voter : peers_.get_voters()) {
     if (is_backup(voter)) confirmation_time_ = std::max(confirmation_time_, peers_.get_peer(voter).answered_poll_time);
   }
-  if (clock_.has_elapsed(confirmation_time_, 2 * kLeaderTimeout)) return view_.stop_leading();
+  if (!clock_.is_recent_excluding_stall(confirmation_time_, 2 * kLeaderTimeout)) return view_.stop_leading();
   if (hand_over()) return;
 
   sequencer_.sequence_submissions(limits);
@@ -50,11 +50,14 @@ void Primary::advance_log(const SessionLimits* limits) {
   sequencer_.append_batch(std::move(records));
 }
 
-/// Submissions go only to the primary, so the site of a voter that only `backup` hears establishes no session.
+/// Submissions go only to the primary, so the site of a voter that only `backup` reaches in both directions establishes
+/// no session. A voter that is current without this one's replies gets those of `backup`.
 bool Primary::is_better_connected(NodeId backup) const {
   const SiteHealth& site = peers_.get_peer(backup).site;
   const auto is_heard_only_there = [&](NodeId voter) {
-    return !peers_.get_sites().is_local(voter) && !peers_.is_reachable(voter) && site.usable_trackers.test(voter);
+    const bool has_link_failed =
+        !peers_.is_reachable(voter) || (!peers_.can_fetch_from(voter) && peers_.get_peer(voter).summary.is_current);
+    return !peers_.get_sites().is_local(voter) && has_link_failed && site.usable_trackers.test(voter);
   };
   return std::ranges::any_of(peers_.get_voters(), is_heard_only_there) &&
          site.serving_filter_count >= peers_.get_peer(peers_.get_local_id()).site.serving_filter_count;

@@ -67,13 +67,14 @@ void Poller::send_polls() {
   const bool is_rate_high =
       change_count >= kFastPollChangeCountMin && clock_.has_elapsed(poll_time_, kFastPollInterval);
   is_poll_due_ |= peers_.is_filter(peers_.get_local_id()) && (is_rate_rising || is_rate_high);
-  if (!clock_.poll_timer(poll_time_, is_poll_due_ ? kBatchIntervalMin : kPollInterval)) return;
+  const Duration interval = peers_.get_sites().get_poll_interval();
+  if (!clock_.poll_timer(poll_time_, is_poll_due_ ? kBatchIntervalMin : interval)) return;
   is_poll_due_ = false;
   polled_change_count_ = counters_.changes_applied;
   interval_change_count_ = change_count;
   poll_time_ = clock_.get_now();
   first_poll_time_ = std::min(first_poll_time_, poll_time_);
-  clock_.wake_at(poll_time_ + kPollInterval);
+  clock_.wake_at(poll_time_ + interval);
 
   was_eligible_ |= local_.summary.is_eligible;
   const bool is_search_due =
@@ -148,7 +149,11 @@ const SiteHealth& Poller::get_site_health() {
       site_.ready_filter_count += is_ready ? 1 : 0;
     } else {
       serving_trackers.set(node.id);
-      ready_trackers.set(node.id, is_ready);
+      // Each change of the owners replays summaries, and that load could cause the next lapse of a lease.
+      Instant& ready_time = tracker_ready_times_.try_emplace(node.id, kNever).first->second;
+      if (is_ready) ready_time = site_time_;
+      const bool has_short_lapse = !summary.is_current && clock_.is_recent_excluding_stall(ready_time, kDiscoveryTime);
+      ready_trackers.set(node.id, is_ready || has_short_lapse);
     }
   }
   if (peers_.is_voter(peers_.get_local_id())) {

@@ -56,6 +56,7 @@ class Poller {
   bool was_eligible_ = false;
   SiteHealth site_;
   Instant site_time_ = kNever;
+  std::map<NodeId, Instant> tracker_ready_times_;
   std::map<NodeId, Instant> link_failure_times_;
 };
 

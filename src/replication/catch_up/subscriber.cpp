@@ -142,11 +142,32 @@ void Subscriber::send_retained_batches(NodeId target) {
   const Summary& summary = peers_.get_peer(target).summary;
   if (summary.leadership != Leadership::kNone || clock_.is_recent(retained_send_time_, kPeerTimeout)) return;
   retained_send_time_ = clock_.get_now();
-  for (uint64_t index = summary.applied.index + 1;
+  send_missing_batches(target);
+}
+
+void Subscriber::send_missing_batches(NodeId target) {
+  for (uint64_t index = peers_.get_peer(target).summary.applied.index + 1;
        environment_.get_queued_bytes(target, Channel::kLive) < kMessageSizeMax / 4; ++index) {
     const LogEntry* entry = store_.get_log().find_applied(index);
     if (entry == nullptr) break;
     outbox_.send_encoded(target, Channel::kLive, entry->message);
+  }
+}
+
+/// A primary's last batches may reach only one backup, whose replies name them. The other backup's site would lose its
+/// leases in the round trip that a subscription takes.
+void Subscriber::forward_last_batches() {
+  if (!peers_.get_sites().has_several_sites() || !peers_.is_voter(peers_.get_local_id()) || !store_.is_intact()) return;
+  const std::optional<NodeId> primary = view_.find_primary();
+  if (primary && !selector_.is_overdue(peers_.get_peer(*primary).summary_time)) return;
+  if (std::exchange(forwarded_version_, store_.get_applied()) == store_.get_applied()) return;
+  if (clock_.is_recent(std::exchange(forward_time_, clock_.get_now()), kPeerTimeout)) return;
+  for (const NodeId voter : peers_.get_voters()) {
+    const Summary& summary = peers_.get_peer(voter).summary;
+    if (voter != peers_.get_local_id() && voter != primary && peers_.is_reachable(voter) && summary.is_current &&
+        store_.has_applied(summary.applied)) {
+      send_missing_batches(voter);
+    }
   }
 }
 
@@ -191,6 +212,7 @@ void Subscriber::update_subscription() {
     return update_streams(std::nullopt, std::nullopt);
   }
   reload_if_ahead();
+  forward_last_batches();
   if (store_.has_version() || loader_.get_donor()) {
     first_donor_time_ = kNever;
   } else if (pinned_source_ || selector_.select_donor(std::nullopt)) {
@@ -208,17 +230,17 @@ void Subscriber::update_subscription() {
     return update_streams(substitute.value_or(*source), std::nullopt);
   }
   if (!store_.has_version()) return update_streams(std::nullopt, std::nullopt);
-  update_streams(selector_.select_upstream(),
-                 peers_.is_voter(peers_.get_local_id()) ? view_.find_primary() : std::nullopt);
+  const std::optional<NodeId> upstream = selector_.select_upstream();
+  update_streams(upstream, peers_.is_voter(peers_.get_local_id()) ? view_.find_primary() : selector_.select_standby());
 }
 
-void Subscriber::update_streams(std::optional<NodeId> upstream, std::optional<NodeId> primary) {
-  upstream_ = upstream ? upstream : primary;
+void Subscriber::update_streams(std::optional<NodeId> upstream, std::optional<NodeId> second_source) {
+  upstream_ = upstream ? upstream : second_source;
   const bool is_voter = peers_.is_voter(peers_.get_local_id());
   const std::tuple conditions(is_voter ? view_.get_fence() : View{}, store_.get_generation(), view_.can_acknowledge());
   if (std::exchange(stream_conditions_, conditions) != conditions) streams_.clear();
-  std::erase_if(streams_, [&](const auto& item) { return item.first != upstream && item.first != primary; });
-  for (const std::optional<NodeId>& source : {upstream, primary}) {
+  std::erase_if(streams_, [&](const auto& item) { return item.first != upstream && item.first != second_source; });
+  for (const std::optional<NodeId>& source : {upstream, second_source}) {
     if (source && !streams_.contains(*source)) restart_stream(*source);
   }
 }

@@ -42,10 +42,13 @@ class Subscriber {
   void keep_sessions(const Batch& batch);
   void send_abandoned_inserts(NodeId target, const Summary& summary);
   void send_retained_batches(NodeId target);
+  void send_missing_batches(NodeId target);
+  void forward_last_batches();
   void reload_if_ahead();
   /// Returns the node to stream from during a transfer whose donor is unreachable or not current.
   [[nodiscard]] std::optional<NodeId> find_substitute_upstream() const;
-  void update_streams(std::optional<NodeId> upstream, std::optional<NodeId> primary);
+  /// `second_source` is the primary on a voter, and a standby on another node.
+  void update_streams(std::optional<NodeId> upstream, std::optional<NodeId> second_source);
   void restart_stream(NodeId source);
 
   SessionTable& table_;
@@ -67,6 +70,8 @@ class Subscriber {
   std::optional<NodeId> unacknowledged_primary_;
   Instant abandoned_send_time_ = kNever;
   Instant retained_send_time_ = kNever;
+  Version forwarded_version_;
+  Instant forward_time_ = kNever;
   Instant first_donor_time_ = kNever;
   /// The first and the last choice of a donor for the snapshot that this node needs now.
   Instant first_donor_choice_time_ = kNever;

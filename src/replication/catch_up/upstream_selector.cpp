@@ -36,8 +36,10 @@ bool UpstreamSelector::is_usable(NodeId node) const {
 }
 
 /// Filters prefer trackers, so a tracker that kept streaming from a filter would form a cycle, which no batch enters.
+/// The primary streams a batch one round trip later than a backup could, which between sites uses up the lease.
 bool UpstreamSelector::is_temporary_upstream(NodeId node) const {
   return peers_.get_peer(node).summary.is_draining ||
+         (node == view_.find_primary() && !peers_.get_sites().is_local(node)) ||
          (peers_.is_filter(node) && !peers_.is_filter(peers_.get_local_id()) && view_.has_witnesses());
 }
 
@@ -146,7 +148,8 @@ bool UpstreamSelector::is_lagging() {
     const bool hears_primary = primary && peers_.is_reachable(*primary);
     if (is_upstream_behind && peers_.is_filter(peers_.get_local_id()) && !hears_primary) return true;
   }
-  return clock_.poll_timer(target_time_, kCurrentLease / 4 * (1U << failed_switch_count_));
+  const Instant stream_start = upstream_ ? change_time_ + peers_.get_sites().get_link_delay(*upstream_) : kNever;
+  return clock_.poll_timer(std::max(target_time_, stream_start), kCurrentLease / 4 * (1U << failed_switch_count_));
 }
 
 std::optional<NodeId> UpstreamSelector::select_upstream() {
@@ -175,6 +178,33 @@ std::optional<NodeId> UpstreamSelector::select_upstream() {
   return upstream_;
 }
 
+bool UpstreamSelector::is_overdue(Instant input_time) {
+  const Duration silence_max = peers_.get_sites().get_poll_interval() + kPollInterval / 2;
+  if (!clock_.is_recent_excluding_stall(input_time, silence_max)) return true;
+  if (clock_.is_recent(input_time, silence_max)) clock_.wake_at(input_time + silence_max);
+  return false;
+}
+
+std::optional<NodeId> UpstreamSelector::select_standby() {
+  const SiteMap& sites = peers_.get_sites();
+  if (!sites.has_several_sites() || !upstream_ || peers_.is_voter(peers_.get_local_id())) return std::nullopt;
+  const Peer& upstream = peers_.get_peer(*upstream_);
+  const bool is_stream_starting = upstream.answered_poll_time < change_time_;
+  if (is_stream_starting && previous_upstream_ && is_usable(*previous_upstream_)) return previous_upstream_;
+
+  if (!is_overdue(std::max({upstream.summary_time, batch_time_, change_time_ + sites.get_link_delay(*upstream_)}))) {
+    return std::nullopt;
+  }
+  const auto get_rank = [&](NodeId node) {
+    return std::tuple(!sites.is_local(node), node == view_.find_primary(), sites.get_link_delay(node));
+  };
+  std::optional<NodeId> best;
+  for (const NodeId voter : peers_.get_voters()) {
+    if (voter != upstream_ && is_usable(voter) && (!best || get_rank(voter) < get_rank(*best))) best = voter;
+  }
+  return best;
+}
+
 bool UpstreamSelector::try_switch_to_voter() {
   const std::vector<NodeId>& voters = peers_.get_voters();
   const auto voter = std::ranges::find_if(voters, [this](NodeId node) {
@@ -187,7 +217,7 @@ bool UpstreamSelector::try_switch_to_voter() {
 void UpstreamSelector::switch_to(std::optional<NodeId> node) {
   switch_time_ = clock_.get_now();
   if (node == upstream_) return;
-  upstream_ = node;
+  previous_upstream_ = std::exchange(upstream_, node);
   change_time_ = clock_.get_now();
   ++counters_.upstream_changes;
 }

@@ -15,6 +15,11 @@ class UpstreamSelector {
 
   /// Returns the node to stream from. A backup that keeps up through the primary needs none.
   std::optional<NodeId> select_upstream();
+  /// Returns a second node to stream from while the upstream is new or silent. A stream from another site takes a round
+  /// trip to start, which would use up the lease if the node had no other meanwhile.
+  std::optional<NodeId> select_standby();
+  /// Returns true if a polled node whose last message arrived at `input_time` has missed a reply.
+  bool is_overdue(Instant input_time);
   /// Records that `node` has sent a batch which did not arrive. Any other node that is ahead is then a better upstream.
   void record_gap(NodeId node) { gap_times_[node] = clock_.get_now(); }
   /// Records that a batch from `node` has arrived. If its replies are overdue, they wait behind batches.
@@ -53,6 +58,7 @@ class UpstreamSelector {
   const ViewState& view_;
   const LocalState& local_;
   std::optional<NodeId> upstream_;
+  std::optional<NodeId> previous_upstream_;
   Instant switch_time_ = kNever;
   Instant check_time_ = kNever;
   std::map<NodeId, Instant> gap_times_;

@@ -58,6 +58,15 @@ std::optional<Duration> SiteMap::find_round_trip(NodeId node) const {
   return std::min(link.round_trip_min, link.previous_round_trip_min);
 }
 
+Duration SiteMap::get_poll_interval() const {
+  const auto is_distant = [](const Link& link) {
+    // No poll interval keeps a lease over a longer round trip, and more replies would add to a queue.
+    const Duration round_trip = std::min(link.round_trip_min, link.previous_round_trip_min);
+    return round_trip > 2 * kPollInterval && round_trip < kCurrentLease;
+  };
+  return std::any_of(links_.begin() + 1, links_.end(), is_distant) ? kPollInterval / 2 : kPollInterval;
+}
+
 Duration SiteMap::get_link_delay(NodeId node) const {
   return is_local(node) ? Duration{} : std::min(find_round_trip(node).value_or(kSiteRoundTripMax), kSiteRoundTripMax);
 }

@@ -39,6 +39,8 @@ class SiteMap {
   [[nodiscard]] std::optional<Duration> find_round_trip(NodeId node) const;
   /// Returns the time that a timeout must add for the distance to `node`. It is zero within a site.
   [[nodiscard]] Duration get_link_delay(NodeId node) const;
+  /// The wait for a poll and the round trip both count against the lease, so a node with a distant site polls sooner.
+  [[nodiscard]] Duration get_poll_interval() const;
 
  private:
   /// The minimum over two windows leaves out queueing, and follows a longer route after two windows.

@@ -92,7 +92,7 @@ std::optional<NodeId> ViewState::find_leader() const {
   if (!leader_) return std::nullopt;
   const Peer& peer = peers_.get_peer(*leader_);
   const bool is_leading = peer.summary.is_leader() && peer.summary.fence >= fence_;
-  return is_leading && clock_.is_recent(peer.summary_time, kLeaderTimeout) ? leader_ : std::nullopt;
+  return is_leading && clock_.is_recent_excluding_stall(peer.summary_time, kLeaderTimeout) ? leader_ : std::nullopt;
 }
 
 std::optional<NodeId> ViewState::find_primary() const {

@@ -97,7 +97,7 @@ void HealthMonitor::update_health() {
     if (!was_waiting) eligible_since_ = clock_.get_now();
     outbox_.request_poll();
   }
-  if (local_.summary.is_eligible && !was_ready && must_wait_for_other_filters()) {
+  if (local_.summary.is_eligible && !was_ready && !is_resuming() && must_wait_for_other_filters()) {
     unready_step_ = UnreadyStep::kWaitingForFilters;
   }
   update_withdrawal_backoff();
@@ -107,6 +107,7 @@ void HealthMonitor::update_health() {
   lease.used_filters = is_ready ? site_.used_filters.value_or(~NodeSet()) : ~NodeSet();
   lease.router_count = std::popcount(local_.routing.usable_routers);
   lease.ready_until = is_ready ? std::min(basis_ + kCurrentLease, rule_deadline) : kNever;
+  if (is_ready) last_ready_time_ = clock_.get_now();
   lease.is_swapping_rules = is_ready && rule_deadline != Instant::max();
   if (!is_ready || !was_ready) ready_since_ = is_ready ? clock_.get_now() : Instant::max();
 
@@ -185,13 +186,19 @@ void HealthMonitor::update_join_request() {
   if (!std::exchange(local_.report.requests_join, requests_join) && requests_join) outbox_.request_poll();
 }
 
+bool HealthMonitor::is_resuming() const {
+  return last_ready_time_ != kNever && clock_.has_stalled_since(last_ready_time_ - kCurrentLease) &&
+         clock_.is_recent_excluding_stall(last_ready_time_, kCurrentLease);
+}
+
 /// The first filters to recover wait briefly for the others, so that one does not receive the whole site.
 bool HealthMonitor::must_wait_for_other_filters() {
   if (!peers_.is_filter(peers_.get_local_id())) return false;
   // The other sites carry this one's traffic meanwhile, so the wait may last as long as a load of the table.
   constexpr Duration kSiteStartTimeout = std::chrono::seconds(30);
+  // After a short lapse the voter's report is older than the lapse's end.
   if (site_.starting_site_filters.value_or(NodeSet()).test(peers_.get_local_id()) &&
-      !clock_.poll_timer(eligible_since_, kSiteStartTimeout)) {
+      clock_.has_elapsed(last_ready_time_, kCurrentLease) && !clock_.poll_timer(eligible_since_, kSiteStartTimeout)) {
     return true;
   }
   const bool is_enough = 2 * site_.ready_filter_count >= site_.serving_filter_count ||
@@ -216,7 +223,7 @@ void HealthMonitor::update_withdrawal_backoff() {
   const bool is_swapping = withdrawal_backoff_.get_cause() != WithdrawalBackoff::Cause::kNone &&
                            unready_step_ == UnreadyStep::kActivatingRules;
   withdrawal_backoff_.update_backoff(source ? &peers_.get_peer(*source) : nullptr,
-                                     local_.summary.is_eligible || is_swapping);
+                                     local_.summary.is_eligible || is_swapping || is_resuming());
   if (!withdrawal_backoff_.has_backlog()) {
     local_.summary.has_backlog.reset();
   } else if (!std::exchange(local_.summary.has_backlog, true)) {
@@ -248,7 +255,12 @@ void HealthMonitor::update_site(Lease& lease) {
   if (local_.is_partly_connected && source != view_.find_primary()) {
     lease.usable_trackers = connected_trackers | (lease.usable_trackers & ~peers_.get_sites().get_local_nodes());
   }
-  if (!source || lease.usable_trackers.none()) lease.usable_trackers = NodeSet().set(peers_.get_local_id());
+  if (source)
+    site_poll_time_ = peers_.get_peer(*source).answered_poll_time + peers_.get_sites().get_link_delay(*source);
+  // A change of the owners delays the handshakes that span it, so this node's own stall must cause none.
+  const bool has_source = source || (clock_.has_stalled_since(site_poll_time_) &&
+                                     clock_.is_recent_excluding_stall(site_poll_time_, kPeerTimeout));
+  if (!has_source || lease.usable_trackers.none()) lease.usable_trackers = NodeSet().set(peers_.get_local_id());
 }
 
 NodeSet HealthMonitor::update_tracker_links() {

@@ -64,6 +64,8 @@ class HealthMonitor {
   void update_service(Lease& lease, bool is_ready);
   /// Returns the instant until which the running rule set permits readiness.
   Instant compute_rule_deadline(bool was_ready);
+  /// Returns true while the lease has lapsed only for a stall of this thread, and its next polls may still renew it.
+  [[nodiscard]] bool is_resuming() const;
   bool must_wait_for_other_filters();
   void update_join_request();
   /// Every ready filter is a member, and ready nodes agree on the members. A degraded filter cannot tell a dead peer
@@ -102,6 +104,9 @@ class HealthMonitor {
   /// When this tracker last heard every one that another voter names as usable.
   Instant fully_connected_time_ = kNever;
   Instant ready_since_ = Instant::max();
+  Instant last_ready_time_ = kNever;
+  /// When the poll that `site_` answers was sent, plus the delay of its link.
+  Instant site_poll_time_ = kNever;
   Instant routed_since_ = Instant::max();
   /// After a cancelled leave, the node serves only once a verified peer has answered its new incarnation.
   uint64_t witnessed_incarnation_;

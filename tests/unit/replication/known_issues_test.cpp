@@ -127,7 +127,7 @@ TEST_F(KnownIssueTest, SiteThatReceivesNothingFromThePrimarysSiteKeepsItsJoins) 
   }
   count_joins(4000);
   const uint64_t join_count = count_joins(1000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(join_count, 750), "join_count");
+  EXPECT_GT(join_count, 750);
 }
 
 }  // namespace
