@@ -1,4 +1,4 @@
-# adapters-9: connections that close while their limit is lifted stay counted (open)
+# adapters-9: connections that close while their limit is lifted stay counted
 
 **Found by:** a model tester, on commit 503db637.
 
@@ -8,6 +8,6 @@ another push restored it. After one more login and logout each, a third to a hal
 **Cause:** `SourceNoticeCollector::add_notice` omits a FIN at a service that is closed or has no limit, and `SourceLimiter::check_connections` keeps such a
 connection while it has a session (read, not confirmed).
 
-**Fix:** None yet. The owner could forget the connections of a service as soon as the rules stop counting them.
+**Fix:** Every connection is checked again under a new rule set, and is forgotten if its closing would not be reported.
 
-**Test:** None in the suite. It showed in 3 of 3 runs of each form. If they disconnect before the first push, none is refused.
+**Test:** `ForgetsConnectionsWhoseClosingIsNotReported`.

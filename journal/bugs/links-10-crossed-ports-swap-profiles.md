@@ -1,4 +1,4 @@
-# links-10: a transfer that changes the order of two ports gives the profile to the wrong one (open)
+# links-10: a transfer that changes the order of two ports gives the profile to the wrong one
 
 **Found by:** a model tester, on commit c9062db3. Commit 503db637 does not have it.
 
@@ -7,6 +7,6 @@
 **Cause:** Since [the previous fix](sync-swapped-profiles.md), `find_former_service` ranks both lists by number, whichever port is the primary one. That is the
 order that the manual states. No record says which listed port was the primary one (read, not confirmed).
 
-**Fix:** None yet. With `--profile`, the listed port that has that profile identifies the former primary one.
+**Fix:** The new primary port continues the listed port that has the egg's profile. Without `--profile`, the order of the numbers still decides.
 
-**Test:** None in the suite. It showed in 3 of 3 runs. If the second port stays above the primary one, the settings are right.
+**Test:** `test_a_profile_stays_with_the_primary_port`.

@@ -8,4 +8,4 @@
 
 **Fix.** Both are ranked by number if there are equally many, as the manual says.
 
-**Test.** `test_a_profile_stays_with_the_primary_port_above_a_lower_one`.
+**Test.** `test_a_profile_stays_with_the_primary_port`.

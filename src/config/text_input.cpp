@@ -89,8 +89,8 @@ std::string normalize_text(std::string_view bytes, std::string_view source_name)
   return text;
 }
 
-std::string read_text_file(const std::filesystem::path& path) {
-  return normalize_text(read_file(path, kTextFileBytesMax), path.string());
+std::string read_text_file(const std::filesystem::path& path, size_t size_max) {
+  return normalize_text(read_file(path, size_max), path.string());
 }
 
 std::string_view trim_spaces(std::string_view text) {

@@ -15,12 +15,14 @@
 namespace seawall {
 
 inline constexpr size_t kTextFileBytesMax = size_t{128} << 20;
+/// A backup must be readable, and `rules show` prints 134 MiB for the most servers, with tenants and two services each.
+inline constexpr size_t kRuleFileBytesMax = size_t{1} << 30;
 
 /// Returns `bytes` as UTF-8 with LF line ends and without a byte-order mark. Throws if `bytes` is not text.
 std::string normalize_text(std::string_view bytes, std::string_view source_name);
 
-/// Reads a file of at most kTextFileBytesMax bytes and applies normalize_text.
-std::string read_text_file(const std::filesystem::path& path);
+/// Reads a file of at most `size_max` bytes and applies normalize_text.
+std::string read_text_file(const std::filesystem::path& path, size_t size_max = kTextFileBytesMax);
 
 std::string_view trim_spaces(std::string_view text);
 

@@ -15,7 +15,8 @@ constexpr std::chrono::duration<double> kPauseDurationMax = 5s;
 /// Refused flows within this time, such as the pings of a server list, are charged as one.
 constexpr Duration kRefusedFlowGapMin = 5ms;
 /// An excess is persistent after this many flows of a pause without one gap of the permitted length. Flows within
-/// kPersistentFlowGapMin count as one of them.
+/// kPersistentFlowGapMin count as one of them. It takes twice as many from a source that has kept the permitted pace
+/// before, because refused status requests look like logins.
 constexpr uint32_t kPersistentFlowCount = 15;
 constexpr Duration kPersistentFlowGapMin = 40ms;
 /// No flow that was admitted before a block is proved this long after its start.
@@ -149,7 +150,7 @@ void SourceLimiter::process_notices(std::span<const SourceNotice> notices, bool 
 void SourceLimiter::add_notice(const SourceNotice& notice, const rules::CompiledService& service,
                                const Context& context) {
   const SessionKey source = rules::make_source_key(notice.key, service);
-  if (rules::limits_source_connections(*service.limits)) count_connection(notice, service, context.now);
+  if (rules::limits_source_connections(*service.limits)) count_connection(notice, service, context);
   if (notice.event != SourceEvent::kFlowClosed) {
     Refusal* refusal = find_refusal(source);
     if (refusal == nullptr || refusal->announced_event != SourceEvent::kBlocked) {
@@ -224,7 +225,8 @@ void SourceLimiter::apply_excess(const SessionKey& source, const SessionKey& flo
   }
   refusal->excess = excess;
   refusal->excess_time = now;
-  if (!limit.has_blocks || excess <= limit.get_blocking_excess() || refusal->spaced_flow_count < kPersistentFlowCount) {
+  const uint32_t flow_count_min = (rate.has_kept_pace(now) ? 2 : 1) * kPersistentFlowCount;
+  if (!limit.has_blocks || excess <= limit.get_blocking_excess() || refusal->spaced_flow_count < flow_count_min) {
     return;
   }
   rate.reset_to_empty(limit);
@@ -234,7 +236,8 @@ void SourceLimiter::apply_excess(const SessionKey& source, const SessionKey& flo
   ++block_count_;
 }
 
-void SourceLimiter::count_connection(const SourceNotice& notice, const rules::CompiledService& service, Instant now) {
+void SourceLimiter::count_connection(const SourceNotice& notice, const rules::CompiledService& service,
+                                     const Context& context) {
   if (const auto found = connections_.find(notice.key); found != connections_.end()) {
     if (notice.event == SourceEvent::kFlowClosed) close_connection(found->second);
     return;
@@ -242,7 +245,8 @@ void SourceLimiter::count_connection(const SourceNotice& notice, const rules::Co
   if (connections_.size() >= kConnectionCountMax) return;
   const Connection connection{rules::make_source_key(notice.key, service), notice.event != SourceEvent::kFlowClosed};
   connections_.emplace(notice.key, connection);
-  connection_checks_.push_back({notice.key, now, now + kConnectionCheckInterval});
+  connection_checks_.push_back(
+      {notice.key, context.now, context.now + kConnectionCheckInterval, context.rules->get_version()});
   if (connection.is_open && ++connection_counts_[connection.source] >= service.limits->source_max_connections) {
     find_or_insert_refusal(connection.source, notice.key);
   }
@@ -261,12 +265,15 @@ void SourceLimiter::check_connections(const Context& context) {
     connection_counts_.clear();
     connection_checks_.clear();
   }
+  const uint64_t rule_version = context.rules == nullptr ? 0 : context.rules->get_version();
   for (size_t count = 0; count < kChecksPerCallMax && !connection_checks_.empty(); ++count) {
     ConnectionCheck check = connection_checks_.front();
-    if (check.due_time > context.now) return;
+    if (std::exchange(check.rule_version, rule_version) == rule_version && check.due_time > context.now) return;
     connection_checks_.pop_front();
     Connection& connection = connections_.at(check.flow);
-    if (connection.is_open && find_owner(connection.source, context) == local_id_ &&
+    const rules::CompiledService* service = find_open_service(check.flow, context);
+    const bool is_closing_reported = service != nullptr && rules::limits_source_connections(*service->limits);
+    if (connection.is_open && is_closing_reported && find_owner(connection.source, context) == local_id_ &&
         (context.now < check.start_time + kSessionDelayMax || table_.find(check.flow))) {
       check.due_time = context.now + kConnectionCheckInterval;
       connection_checks_.push_back(check);

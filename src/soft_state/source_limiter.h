@@ -77,6 +77,7 @@ class SourceLimiter {
     SessionKey flow;
     Instant start_time;
     Instant due_time;
+    uint64_t rule_version = 0;  ///< The check is due at once under another rule set.
   };
 
   NodeId find_owner(const SessionKey& source, const Context& context) const;
@@ -95,10 +96,10 @@ class SourceLimiter {
   /// Starts or ends the pause of `source`, or turns it into a block.
   void apply_excess(const SessionKey& source, const SessionKey& flow, Rate& rate, const rules::CompiledService& service,
                     Instant now);
-  void count_connection(const SourceNotice& notice, const rules::CompiledService& service, Instant now);
+  void count_connection(const SourceNotice& notice, const rules::CompiledService& service, const Context& context);
   void close_connection(Connection& connection);
   /// Forgets all connections if their closing may have been reported to another owner, and otherwise some of those that
-  /// have no session or whose source has another owner.
+  /// have no session, are no longer limited, or whose source has another owner.
   void check_connections(const Context& context);
   Refusal* find_refusal(const SessionKey& source);
   /// Returns null if the table is full.

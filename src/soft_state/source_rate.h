@@ -30,6 +30,8 @@ class SourceRate {
   /// Returns by how many flows the source exceeded its burst at its last flow. It is not positive within the burst.
   double get_excess(const Limit& limit) const { return debt_ - get_burst(limit); }
   bool has_debt(Instant now) const { return now < repaid_time_; }
+  /// Returns whether a flow after the first one has earned a credit.
+  bool has_kept_pace(Instant now) const { return get_credit(now) > 1.5; }
   double get_credit(Instant now) const;
 
  private:

@@ -226,12 +226,13 @@ def test_a_block_follows_a_server_that_moves_in_two_runs(cluster, panel):
     assert OTHER_ADDRESS in blocks and SERVER not in blocks
 
 
-def test_a_profile_stays_with_the_primary_port_above_a_lower_one(cluster, panel):
-    for offset in (0, 5):
-        panel.put_server(1, f"{SERVER}:{25565 + offset}", f"{SERVER}:{8123 + offset}", egg=3)
-        sync_panel(cluster, panel, *([] if offset else ["--profile", "3=tcp:minecraft"]))
+@pytest.mark.parametrize(("former_port", "port"), [(8123, 8128), (25575, 25560), (8123, 25580)])
+def test_a_profile_stays_with_the_primary_port(cluster, panel, former_port, port):
+    for ports in ((25565, former_port), (25570, port)):
+        panel.put_server(1, *(f"{SERVER}:{number}" for number in ports), egg=3)
+        sync_panel(cluster, panel, "--profile", "3=tcp:minecraft")
     services = list_servers(cluster)["00000001.panel"][1][SERVER]
-    assert sorted(services) == ["tcp/25570:minecraft", "tcp/8128", "udp/25570", "udp/8128"]
+    assert set(services) == {"tcp/25570:minecraft", "udp/25570", *list_services(port)}
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="no record says which listed port was the primary one")

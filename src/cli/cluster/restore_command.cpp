@@ -61,8 +61,8 @@ void run_restore(const RestoreOptions& options) {
   require_unused_directory(directory);
   ClusterConfig config = load_cluster_config(backup.get_config_path());
   const uint64_t old_id = std::exchange(config.cluster_id, generate_cluster_id());
-  std::string rule_text =
-      data_directory.empty() ? read_text_file(backup.get_rules_path()) : read_stored_rules(data_directory, old_id);
+  std::string rule_text = data_directory.empty() ? read_text_file(backup.get_rules_path(), kRuleFileBytesMax)
+                                                 : read_stored_rules(data_directory, old_id);
   rules::Spec spec = rules::parse_rules(rule_text, backup.get_rules_path().string());
   const size_t token_count = spec.tokens.size();
   // Neither a backup nor one node's disk shows which tokens were revoked later.

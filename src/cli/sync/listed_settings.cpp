@@ -30,8 +30,18 @@ const Service* find_listed_service(std::span<const Server> listed, const Address
   return result;
 }
 
+std::optional<uint16_t> find_port_with_profile(std::span<const Server> listed, Transport transport,
+                                               std::string_view profile_name) {
+  for (const Server& entry : listed) {
+    for (const Service& service : entry.policy->services) {
+      if (service.transport == transport && service.profile_name == profile_name) return service.ports.first;
+    }
+  }
+  return std::nullopt;
+}
+
 const Service* find_former_service(std::span<const Server> listed, const PanelServer& server, const Address& address,
-                                   Transport transport, uint16_t port) {
+                                   Transport transport, uint16_t port, std::optional<uint16_t> former_primary_port) {
   const Service* same_port = find_listed_service(listed, address, transport, port);
   if (same_port != nullptr || listed.empty()) return same_port;
   std::map<unsigned, const Service*> vacated_services;  // By port.
@@ -49,7 +59,12 @@ const Service* find_former_service(std::span<const Server> listed, const PanelSe
     if (!vacated_services.contains(allocation.port)) new_ports.insert(allocation.port);
   }
   for (const PanelAllocation& allocation : server.allocations) vacated_services.erase(allocation.port);
-  // Unless every port has a successor, the former primary port is taken to be the lowest.
+  if (former_primary_port) {
+    const auto former_primary = vacated_services.extract(*former_primary_port);
+    if (port == primary->port) return former_primary ? former_primary.mapped() : nullptr;
+    new_ports.erase(primary->port);
+  }
+  // Unless every port has a successor, an unknown former primary port is taken to be the lowest.
   const bool is_primary_first = new_ports.size() != vacated_services.size();
   const auto get_rank = [&](uint16_t new_port) {
     return is_primary_first && new_port == primary->port ? -1 : new_port;

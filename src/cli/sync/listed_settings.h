@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <span>
 
@@ -17,10 +18,14 @@ const rules::Service* find_service(const rules::Server& entry, Transport transpo
 const rules::Service* find_listed_service(std::span<const rules::Server> listed, const Address& address,
                                           Transport transport, uint16_t port);
 
-/// Like find_listed_service. If the primary port of `server` is new, though, its new ports continue the listed ports
-/// that it no longer has, in ascending order. If their numbers differ, the primary one comes first.
+std::optional<uint16_t> find_port_with_profile(std::span<const rules::Server> listed, Transport transport,
+                                               std::string_view profile_name);
+
+/// Like find_listed_service. If the primary port of `server` is new, though, it continues `former_primary_port`, and
+/// the other new ports continue the listed ports that it no longer has, in ascending order.
 const rules::Service* find_former_service(std::span<const rules::Server> listed, const PanelServer& server,
-                                          const Address& address, Transport transport, uint16_t port);
+                                          const Address& address, Transport transport, uint16_t port,
+                                          std::optional<uint16_t> former_primary_port);
 
 /// Returns `stated` with the profile and the timeout of `former`, where that has one. `former` may be null.
 rules::Service inherit_settings(rules::Service stated, const rules::Service* former);

@@ -63,6 +63,11 @@ class PanelPlanner {
   void add_panel_server(const PanelServer& server) {
     Claim& claim = server_claims_.emplace_back(make_claim(server.identifier));
     claim.tenant = make_name(fmt::format("user-{}", server.user_id));
+    std::optional<uint16_t> former_primary_port;
+    for (const auto& [key, profile_name] : mapping_.egg_profiles) {
+      if (key.first == server.egg_id && !former_primary_port)
+        former_primary_port = find_port_with_profile(claim.listed, key.second, profile_name);
+    }
     for (const PanelAllocation& allocation : server.allocations) {
       const std::optional<Address> address = find_protected_address(allocation, server.node_id);
       if (address) addresses_by_node_[server.node_id].insert(*address);
@@ -77,7 +82,8 @@ class PanelPlanner {
         }
         const auto profile = mapping_.egg_profiles.find({server.egg_id, transport});
         if (allocation.is_primary && profile != mapping_.egg_profiles.end()) service.profile_name = profile->second;
-        const Service* former = find_former_service(claim.listed, server, *address, transport, allocation.port);
+        const Service* former =
+            find_former_service(claim.listed, server, *address, transport, allocation.port, former_primary_port);
         claim.add_stated_service(*address, inherit_settings(service, former));
       }
     }

@@ -326,7 +326,9 @@ Spec read_spec(const TomlDocument& document, const std::optional<std::filesystem
 
 }  // namespace
 
-Spec load_rules(const std::filesystem::path& path) { return read_spec(TomlDocument::load(path), path.parent_path()); }
+Spec load_rules(const std::filesystem::path& path) {
+  return read_spec(TomlDocument::parse(read_text_file(path, kRuleFileBytesMax), path.string()), path.parent_path());
+}
 
 Spec parse_rules(std::string_view text, std::string_view source_name) {
   return read_spec(TomlDocument::parse(text, source_name), std::nullopt);

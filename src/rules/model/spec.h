@@ -26,8 +26,8 @@ inline constexpr uint64_t kFormat1VersionMax = (uint64_t{1} << 53) - 1;  ///< Ex
 inline constexpr size_t kProtectedPrefixCountMax = 65'535;
 inline constexpr size_t kServerCountMax = 450'000;
 inline constexpr size_t kServiceCountMax = 1024;  ///< Per address.
-/// More than a rule file of kTextFileBytesMax can state, because a service takes at least 8 bytes.
-inline constexpr size_t kServiceTotalMax = kTextFileBytesMax / 8;
+/// A rule file of kRuleFileBytesMax has 64 bytes for each.
+inline constexpr size_t kServiceTotalMax = kRuleFileBytesMax / 64;
 inline constexpr size_t kFormat1ServiceTotalMax = 8'000'000;
 inline constexpr size_t kPrefixCountMax = 2'000'000;
 inline constexpr size_t kRuleCountMax = 4096;  ///< Without the timed blocks.

@@ -1,7 +1,9 @@
 #include "rules/formats/parser.h"
 
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 
+#include "base/file.h"
 #include "rules/formats/formatter.h"
 #include "rules/formats/prefix_list.h"
 #include "rules/lookup/rule_set.h"
@@ -18,6 +20,14 @@ using testing::ThrowsMessage;
 /// `text` starts on line 4.
 Spec parse_after_header(const std::string& text) {
   return parse_rules("version = 3\n[[protected]]\nprefix = '192.0.2.0/24'\n" + text, "rules.toml");
+}
+
+TEST(LoadRules, ReadsAFileAsLargeAsTheBackupOfTheMostServers) {
+  const FileDescriptor file(memfd_create("rules", MFD_CLOEXEC));
+  const std::string comment = std::string(size_t{1} << 20, '#') + '\n';
+  for (int count = 0; count < 135; ++count) write_all(file, comment, "rules");
+  write_all(file, std::string("version = 3\n[[protected]]\nprefix = '192.0.2.0/24'\n"), "rules");
+  EXPECT_EQ(load_rules(fmt::format("/proc/self/fd/{}", file.get())).version, 3);
 }
 
 TEST(Parser, KeepsTheWeakQuotaWithinTheLimitOnWeakTraffic) {

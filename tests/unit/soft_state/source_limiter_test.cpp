@@ -31,7 +31,7 @@ class SourceLimiterTest : public testing::Test {
   }
 
   void push_limits(const std::string& limits, std::string_view mode = "enforce") {
-    std::string text = "version = 1\n[limits.default]\n" + limits + "\n";
+    std::string text = fmt::format("version = {}\n[limits.default]\n{}\n", ++rule_version_, limits);
     for (const char* prefix : {"198.51.100.0/24", "2001:db8:5ea::/64"}) {
       text += fmt::format("[[protected]]\nprefix = '{}'\nmode = '{}'\nservices = ['tcp/25565:minecraft', 'tcp/7000']\n",
                           prefix, mode);
@@ -100,6 +100,7 @@ class SourceLimiterTest : public testing::Test {
 
   std::unique_ptr<rules::RuleSet> rules_;
   std::map<Address, SourceEvent> states_;
+  int rule_version_ = 0;
   size_t notice_count_ = 0;
   uint16_t client_port_ = 1024;
 };
@@ -228,6 +229,20 @@ TEST_F(SourceLimiterTest, ForgetsConnectionsAfterAStallOrAChangeOfTrackers) {
     advance_time(300ms);
     EXPECT_EQ(get_state("192.0.2.1"), SourceEvent::kReleased) << is_stall;
   }
+}
+
+TEST_F(SourceLimiterTest, ForgetsConnectionsWhoseClosingIsNotReported) {
+  push_limits("source_max_connections = 2");
+  add_notice(make_flow("192.0.2.1", 1));
+  push_limits("");
+  advance_time(50ms);
+  push_limits("source_max_connections = 2");
+  add_notice(make_flow("192.0.2.1", 2));
+  EXPECT_EQ(get_state("192.0.2.1"), SourceEvent::kReleased);
+  push_limits("source_max_connections = 2");
+  advance_time(50ms);
+  add_notice(make_flow("192.0.2.1", 3));
+  EXPECT_EQ(get_state("192.0.2.1"), SourceEvent::kAtConnectionLimit) << "a push that keeps the limit keeps the count";
 }
 
 TEST_F(SourceLimiterTest, LimitsOpenConnections) {

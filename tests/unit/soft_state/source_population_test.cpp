@@ -1,4 +1,6 @@
 // Many addresses at one Minecraft server with default limits, on a simulated clock.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "rules/formats/parser.h"
@@ -39,17 +41,19 @@ class SourcePopulationTest : public testing::Test {
     }
   }
 
-  /// Starts the Poisson arrivals of the next step: `rate` per second from each source, each of `flow_count` flows.
-  void start_random_flows(double rate, int flow_count, bool are_status_requests) {
+  /// Starts the Poisson arrivals of the next step: `rate` per second from each source, each of `flow_count` flows
+  /// that are `gap` apart.
+  void start_random_flows(double rate, int flow_count, bool are_status_requests, Duration gap = {}) {
     const double mean = rate * static_cast<double>(sources_.size()) * std::chrono::duration<double>(kStep).count();
     for (int count = std::poisson_distribution(mean)(random_); count > 0; --count) {
       const auto source_index = static_cast<uint32_t>(random_() % sources_.size());
-      for (int index = 0; index < flow_count; ++index) start_flow(source_index, are_status_requests);
+      for (int index = 0; index < flow_count; ++index) start_flow(source_index, are_status_requests, index * gap);
     }
   }
 
-  void start_flow(uint32_t source_index, bool is_status_request = false) {
-    attempts_.emplace(now_, Attempt{now_, source_index, ++sources_[source_index].last_port, is_status_request});
+  void start_flow(uint32_t source_index, bool is_status_request = false, Duration delay = {}) {
+    attempts_.emplace(now_ + delay,
+                      Attempt{now_ + delay, source_index, ++sources_[source_index].last_port, is_status_request});
   }
 
   void run_step() {
@@ -172,6 +176,18 @@ TEST_F(SourcePopulationTest, NeverBlocksRandomArrivalsAtFourFifthsOfTheRate) {
   EXPECT_NEAR(login_count, 2'400'000, 10'000);
   EXPECT_LT(delayed_login_count_, login_count / 200);
   EXPECT_LE(login_delay_max_, 15s) << "a Minecraft client's timeout is 30 s";
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST_F(SourcePopulationTest, NeverBlocksRandomArrivalsBesideSpacedStatusRequests) {
+  sources_.resize(10'000);
+  for (Duration elapsed{}; elapsed < 10s; elapsed += kStep) {
+    start_random_flows(4, 1, false);
+    start_random_flows(0.1, 8, true, 50ms);
+    run_step();
+  }
+  EXPECT_LE(count_blocks(), 10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_blocks(), 0), "count_blocks");
 }
 
 TEST_F(SourcePopulationTest, DoesNotRefuseEvenArrivalsAfterABacklog) {
