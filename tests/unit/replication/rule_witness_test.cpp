@@ -51,5 +51,28 @@ TEST_P(RuleWitnessTest, FilterRunsNoOlderRulesWhenAnEmptyVoterReachesTheHoldersF
 
 INSTANTIATE_TEST_SUITE_P(ConnectionDelays, RuleWitnessTest, testing::Values(50ms, 200ms));
 
+TEST(StoredRulesTest, DegradedFilterTakesTheSetOfARestartedHolderWhileTheRecoveryWaits) {
+  constexpr NodeId kMissingFilter = 3;
+  constexpr NodeId kStaleFilter = 4;
+  TestCluster cluster{3, 2};
+  cluster.start_all();
+  for (NodeId node = 0; node < kStaleFilter; ++node) cluster.cut_link(node, kStaleFilter);
+  const RequestResult result = cluster.run_request(0, [](Replica& replica, RequestId id, Instant now) {
+    replica.push_rules(id, {.version = 2, .content = std::make_shared<const Bytes>(2)}, now);
+  });
+  ASSERT_EQ(result.outcome, RequestOutcome::kSucceeded);
+
+  cluster.options.stored_rules = cluster.get_node(0).running_rules;
+  cluster.options.bootstrap_deadline = Instant::min();
+  cluster.kill_node(kMissingFilter);
+  cluster.cut_links.clear();
+  for (const NodeId voter : {0, 1, 2}) cluster.start_node(voter);
+  const TestNode& filter = cluster.get_node(kStaleFilter);
+  EXPECT_TRUE(cluster.run_until([&] { return filter.running_rules.id.version == 2; }, 500ms));
+  EXPECT_EQ(filter.running_rules.id, cluster.options.stored_rules->id);
+  EXPECT_FALSE(filter.get_status().primary);
+  EXPECT_EQ(filter.get_status().health, Health::kDegraded);
+}
+
 }  // namespace
 }  // namespace seawall::replication
