@@ -28,7 +28,7 @@ Replica::~Replica() = default;
 bool Replica::restore_record(ByteView record) {
   SEAWALL_ASSERT(!parts_->is_started);
   try {
-    return restore_image_record(parts_->core, record);
+    return parts_->image_reader.restore_record(record);
   } catch (const DecodeError&) {
     return false;
   }

@@ -17,7 +17,7 @@ Overloaded(Handlers...) -> Overloaded<Handlers...>;
 void Replica::Parts::advance_to(Instant now) {
   core.clock.advance_to(now);
   if (std::exchange(is_started, true)) return;
-  if (core.store.get_phase() == Store::Phase::kLoading) core.store.discard();
+  image_reader.finish_image();
   if (core.store.has_version()) core.view.update_roster();
   view_change_responder.update_intact_state();
 }

@@ -57,6 +57,7 @@ struct Replica::Parts {
   RequestClient request_client{core, rule_library};
   Drain drain{core, request_client};
   TableScanner scanner{core};
+  ImageReader image_reader{core};
   ImageWriter image_writer{core};
   UnreadyDiagnosis diagnosis{core, health, snapshot_loader, subscriber, rule_runner};
   std::optional<Primary> primary;

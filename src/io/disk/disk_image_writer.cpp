@@ -76,14 +76,32 @@ void DiskImageWriter::run_loop(const std::stop_token& stop_token) {
       });
     }
     execute_queue();
-    if (const Instant now = read_clock(); now >= sync_deadline) {
-      store_.sync_images();
-      ++sync_count_;
+    // Half of the budget is what a snapshot may use.
+    if (const Instant now = read_clock(); now >= sync_deadline || 2 * written_bytes_ >= budget_.get_bytes()) {
+      run_timed_sync();
       sync_deadline = now + kSyncInterval;
     }
   }
   execute_queue();
   store_.sync_images();
+}
+
+void DiskImageWriter::run_timed_sync() {
+  const Instant start = read_clock();
+  const size_t byte_count = written_bytes_.exchange(0);
+  running_sync_deadline_ = start + budget_.get_sync_timeout();
+  store_.sync_images();
+  budget_.record_sync(byte_count, read_clock() - start);
+  budget_bytes_ = budget_.get_bytes();
+  running_sync_deadline_ = Instant::max();
+  ++sync_count_;
+}
+
+double DiskImageWriter::get_load() const {
+  const Instant deadline = running_sync_deadline_;
+  const bool is_overdue = deadline != Instant::max() && read_clock() > deadline;
+  return static_cast<double>(get_queued_bytes() + written_bytes_) /
+         static_cast<double>(is_overdue ? SyncBudget::kBytesMin : budget_bytes_.load());
 }
 
 void DiskImageWriter::execute_queue() {
@@ -96,6 +114,7 @@ void DiskImageWriter::execute_queue() {
     switch (operation.kind) {
       case OperationKind::kAppend:
         store_.append_record(operation.image, *operation.record);
+        written_bytes_ += get_memory_size(*operation.record);
         queued_bytes_.fetch_sub(get_memory_size(*operation.record), std::memory_order_relaxed);
         operation.record.reset();
         break;

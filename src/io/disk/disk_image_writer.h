@@ -8,6 +8,7 @@
 #include <thread>
 #include <vector>
 
+#include "io/disk/sync_budget.h"
 #include "storage/image_store.h"
 
 namespace seawall {
@@ -28,6 +29,8 @@ class DiskImageWriter {
   void close_image(ImageId image);
   /// Relaxed: the value only paces the caller.
   [[nodiscard]] size_t get_queued_bytes() const { return queued_bytes_.load(std::memory_order_relaxed); }
+  /// See replication::Environment::get_disk_load.
+  [[nodiscard]] double get_load() const;
   /// The future is ready once everything queued so far is durable or has been reported to `on_failure`.
   std::future<void> request_sync();
   /// Any thread. Rises every second unless the disk blocks the writer's thread.
@@ -45,6 +48,7 @@ class DiskImageWriter {
   void enqueue_operation(Operation operation);
   void run_loop(const std::stop_token& stop_token);
   void execute_queue();
+  void run_timed_sync();
 
   size_t queued_bytes_max_;
   storage::ImageStore::FailureHandler on_failure_;
@@ -53,6 +57,11 @@ class DiskImageWriter {
 
   std::atomic<size_t> queued_bytes_ = 0;
   std::atomic<uint64_t> sync_count_ = 0;
+  SyncBudget budget_;  ///< Only the writer's thread uses it.
+  std::atomic<size_t> budget_bytes_ = budget_.get_bytes();
+  /// Written since the last timed sync began.
+  std::atomic<size_t> written_bytes_ = 0;
+  std::atomic<Instant> running_sync_deadline_ = Instant::max();
   std::mutex mutex_;
   std::condition_variable_any wake_condition_;
   std::vector<Operation> queue_;

@@ -172,6 +172,8 @@ void DiskStore::report_problem(const std::string& message) { parts_->report_prob
 
 size_t DiskStore::get_queued_bytes() const { return parts_->image_writer.get_queued_bytes(); }
 
+double DiskStore::get_load() const { return parts_->image_writer.get_load(); }
+
 uint64_t DiskStore::get_error_count() const { return parts_->error_count; }
 
 const storage::RuleStore& DiskStore::get_rule_store() const { return parts_->rule_store; }

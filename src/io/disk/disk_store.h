@@ -57,6 +57,7 @@ class DiskStore {
   /// Logs and counts `message`.
   void report_problem(const std::string& message);
   [[nodiscard]] size_t get_queued_bytes() const;
+  [[nodiscard]] double get_load() const;
   /// Failed writes and damaged files since the start.
   [[nodiscard]] uint64_t get_error_count() const;
   /// For list_history and find_in_history, which read the disk on the calling thread.

@@ -82,6 +82,7 @@ class ReplicaHost final : private replication::Environment {
   void store_last_insert(const replication::Version& version) override { disk_.store_last_insert(version); }
   void report_disk_problem(const std::string& message) override { disk_.report_problem(message); }
   size_t get_disk_queued_bytes() const override { return disk_.get_queued_bytes(); }
+  double get_disk_load() const override { return disk_.get_load(); }
   void publish_lease(const replication::Lease& lease) override;
   void report_event(const replication::Event& event) override;
   void complete_request(replication::RequestId request, const replication::RequestResult& result) override;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "replication/sessions/refresh_admission.h"
 #include "session/entry_codec.h"
 
 namespace seawall::replication {
@@ -11,6 +12,8 @@ namespace {
 
 constexpr size_t kLogQueuedBytesMax = size_t{32} << 20;
 constexpr size_t kSnapshotQueuedBytesMax = size_t{4} << 20;
+/// The rest of a sync is left to the log.
+constexpr double kSnapshotDiskLoadMax = 0.5;
 /// An unhurried step writes one partition. One at Pace::kFull goes on through sparse partitions, up to these limits.
 constexpr size_t kStepPartitionCountMax = 4;
 constexpr size_t kStepBytesMax = size_t{64} << 10;
@@ -55,7 +58,7 @@ ImageWriter::ImageWriter(Core& core)
 
 void ImageWriter::handle_failure(ImageId image) {
   failure_time_ = clock_.get_now();
-  for (std::optional<Image>* open : {&committed_, &growing_}) {
+  for (std::optional<Image>* open : {&committed_, &growing_, &outdated_}) {
     if (*open && (*open)->id == image) close_image(*open);
   }
 }
@@ -72,7 +75,7 @@ bool ImageWriter::has_table_to_store() const {
 
 bool ImageWriter::flush() {
   is_paced_ = false;
-  const auto is_complete = [this] { return committed_ && committed_->written_index == store_.get_applied().index; };
+  const auto is_complete = [this] { return committed_ && committed_->written.index == store_.get_applied().index; };
   do {
     write_image();
     if (!has_table_to_store() || is_complete()) return true;
@@ -84,7 +87,9 @@ void ImageWriter::write_image() {
   if (std::exchange(generation_, store_.get_generation()) != store_.get_generation()) {
     close_image(committed_);
     close_image(growing_);
+    close_image(outdated_);
   }
+  advance_committed_image();
   if (has_table_to_store()) advance_images();
   if (committed_ || !has_table_to_store() || !does_other_voter_lack_image()) urgent_since_ = clock_.get_now();
   local_.summary.image_state = compute_state();
@@ -110,8 +115,7 @@ void ImageWriter::record_last_insert() {
 }
 
 void ImageWriter::advance_images() {
-  append_log(committed_);
-  append_log(growing_);
+  if (growing_ && !append_log(*growing_, /*ignores_load=*/false)) close_image(growing_);
   sync_longer_timeouts();
   if (growing_) return append_partitions();
   const bool may_start = !is_paced_ || clock_.has_elapsed(failure_time_, kProgressTimeout);
@@ -136,25 +140,74 @@ bool ImageWriter::is_rewrite_due() const {
          committed_->log_bytes > std::max(committed_->snapshot_bytes, options_.image_log_bytes_min) * percent / 100;
 }
 
-void ImageWriter::append_log(std::optional<Image>& image) {
-  while (image && image->written_index < store_.get_applied().index) {
-    const LogEntry* entry = store_.get_log().find_applied(image->written_index + 1);
+bool ImageWriter::append_log(Image& image, bool ignores_load) {
+  while (image.written.index < store_.get_applied().index) {
+    const LogEntry* entry = store_.get_log().find_applied(image.written.index + 1);
     if (entry == nullptr) {
       environment_.report_disk_problem(
           fmt::format("the disk is too slow: the image ends {} batches behind the log, and a new one follows",
-                      store_.get_applied().index - image->written_index));
-      return handle_failure(image->id);
+                      store_.get_applied().index - image.written.index));
+      failure_time_ = clock_.get_now();
+      return false;
     }
-    if (environment_.get_disk_queued_bytes() > kLogQueuedBytesMax) return;
-    environment_.append_to_image(image->id, entry->message);
-    image->log_bytes += entry->message->size();
-    ++image->written_index;
+    if (environment_.get_disk_queued_bytes() > kLogQueuedBytesMax) break;
+    if (is_paced_ && !ignores_load && environment_.get_disk_load() >= 1) break;
+    environment_.append_to_image(image.id, entry->message);
+    image.log_bytes += entry->message->size();
+    image.written = entry->version;
   }
+  return true;
+}
+
+bool ImageWriter::is_mostly_inserts(const Image& image, std::span<const BatchInserts> inserts) const {
+  int64_t allowed_bytes = 0;
+  for (const BatchInserts& batch : inserts) allowed_bytes += 2 * std::ssize(batch.entries);
+  for (uint64_t index = image.written.index + 1; index <= store_.get_applied().index; ++index) {
+    const LogEntry* entry = store_.get_log().find_applied(index);
+    if (entry == nullptr || std::ssize(*entry->message) > allowed_bytes) return false;
+    allowed_bytes -= std::ssize(*entry->message);
+  }
+  return true;
+}
+
+void ImageWriter::append_early_records(Image& image, std::span<const BatchInserts> inserts) {
+  auto& records = image.early_records;
+  for (; !records.empty() && records.front().first <= image.written.index; records.pop_front()) {
+    image.early_entry_count -= records.front().second;
+  }
+  // A restart needs slots for these beside the sessions of a full table.
+  const uint64_t entry_count_max = compute_resubmission_limit(store_.get_state()) - store_.get_state().max_sessions;
+  for (const auto& [version, entries] : inserts) {
+    if (version.index <= image.written.index) continue;
+    if (image.early_entry_count >= entry_count_max || environment_.get_disk_queued_bytes() > kLogQueuedBytesMax) return;
+    const Batch batch{.previous = {image.written.view, image.written.index - 1},
+                      .version = image.written,
+                      .claim = {version},
+                      .entries = entries};
+    environment_.append_to_image(image.id, encode_message(batch));
+    const size_t entry_count = count_entries(entries);
+    image.early_entry_count += entry_count;
+    if (committed_) records.emplace_back(version.index, entry_count);
+    if (image.early_entry_count < entry_count_max) continue;
+    environment_.report_disk_problem(
+        fmt::format("the disk is too slow: the image has {} sessions beyond its log, and takes no more",
+                    image.early_entry_count));
+  }
+}
+
+void ImageWriter::advance_committed_image() {
+  const std::vector<BatchInserts> inserts = store_.take_collected_inserts();
+  if (committed_ && !append_log(*committed_, !store_.collects_inserts() || is_mostly_inserts(*committed_, inserts))) {
+    outdated_ = std::exchange(committed_, std::nullopt);
+  }
+  std::optional<Image>& image = committed_ ? committed_ : outdated_;
+  if (image) append_early_records(*image, inserts);
+  store_.set_collects_inserts(image && (image->written != store_.get_applied() || environment_.get_disk_load() >= 1));
 }
 
 /// Once a later rule set is on disk, only the log has the longer timeout that packets were promised meanwhile.
 void ImageWriter::sync_longer_timeouts() {
-  if (!committed_ || committed_->written_index != store_.get_applied().index) return;
+  if (!committed_ || committed_->written.index != store_.get_applied().index) return;
   bool is_longer = false;
   for (size_t index = 0; index < kTimeoutClassCount; ++index) {
     const int32_t ticks = store_.get_state().timeouts.at(index).ticks;
@@ -165,7 +218,7 @@ void ImageWriter::sync_longer_timeouts() {
 
 void ImageWriter::start_image() {
   if (environment_.get_disk_queued_bytes() > kSnapshotQueuedBytesMax) return;
-  growing_ = Image{.id = ++last_id_, .written_index = store_.get_applied().index};
+  growing_ = Image{.id = ++last_id_, .written = store_.get_applied()};
   // The log brings all later sessions. Inserts would otherwise wait for a scan of the table's whole capacity.
   if (table_.get_counts().total == 0) growing_->partition_index = table_.get_partition_count();
   environment_.append_to_image(growing_->id, encoder_.encode_start(0));
@@ -192,8 +245,9 @@ void ImageWriter::append_partitions() {
   Environment& environment = environment_;
   const Pace pace = choose_pace();
   const Duration interval = get_step_interval(pace);
-  if (growing_->written_index != store_.get_applied().index ||
+  if (growing_->written.index != store_.get_applied().index ||
       environment.get_disk_queued_bytes() > kSnapshotQueuedBytesMax ||
+      (is_paced_ && environment.get_disk_load() >= kSnapshotDiskLoadMax) ||
       (is_paced_ && !clock_.poll_timer(partition_time_, interval))) {
     return;
   }
@@ -212,10 +266,34 @@ void ImageWriter::append_partitions() {
   environment.append_to_image(growing_->id, encode_message(SnapshotEnd{{store_.get_applied(), table_.get_digest()}}));
   environment.commit_image(growing_->id);
   close_image(committed_);
+  close_image(outdated_);
   committed_ = std::exchange(growing_, std::nullopt);
 }
 
-bool restore_image_record(Core& core, ByteView record) {
+bool ImageReader::restore_batch(const Batch& batch, ByteView record) {
+  Store& store = core_.store;
+  if (!has_valid_rule_versions(store.get_state(), batch.records) || !check_capacity(core_, batch.entries)) return false;
+  if (batch.version == store.get_applied()) {
+    count_entries(batch.entries);
+    early_inserts_.push_back({batch.claim.version, Bytes(batch.entries.begin(), batch.entries.end())});
+    return true;
+  }
+  store.apply_committed(batch, record, Store::DirtyBits::kKeep);
+  while (!early_inserts_.empty() && early_inserts_.front().version <= store.get_applied()) early_inserts_.pop_front();
+  return store.get_applied() == batch.version;
+}
+
+void ImageReader::finish_image() {
+  Store& store = core_.store;
+  const std::deque<BatchInserts> early_inserts = std::exchange(early_inserts_, {});
+  if (store.get_phase() == Store::Phase::kLoading) store.discard();
+  if (early_inserts.empty() || !store.has_version() || core_.local.lacks_capacity()) return;
+  for (const BatchInserts& inserts : early_inserts) store.keep_extra_sessions(inserts.entries);
+  store.adopt_extra_sessions();
+}
+
+bool ImageReader::restore_record(ByteView record) {
+  Core& core = core_;
   Store& store = core.store;
   const Message message = decode_message(record);
   if (const auto* start = std::get_if<SnapshotStart>(&message)) {
@@ -225,12 +303,7 @@ bool restore_image_record(Core& core, ByteView record) {
     return !core.local.has_unread_image;
   }
   if (!store.is_from_disk()) return false;
-  if (const auto* batch = std::get_if<Batch>(&message)) {
-    if (!has_valid_rule_versions(store.get_state(), batch->records) || !check_capacity(core, batch->entries))
-      return false;
-    store.apply_committed(*batch, record, Store::DirtyBits::kKeep);
-    return store.get_applied() == batch->version;
-  }
+  if (const auto* batch = std::get_if<Batch>(&message)) return restore_batch(*batch, record);
   if (store.get_phase() != Store::Phase::kLoading) return false;
   if (const auto* part = std::get_if<SnapshotPart>(&message)) {
     if (!check_capacity(core, part->entries)) return false;

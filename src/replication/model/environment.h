@@ -115,6 +115,8 @@ class Environment {
   /// Logs and counts a gap in the image that no I/O error has caused.
   virtual void report_disk_problem(const std::string& /*message*/) {}
   [[nodiscard]] virtual size_t get_disk_queued_bytes() const = 0;
+  /// Returns the bytes that wait for the next sync, as a fraction of what keeps that sync short.
+  [[nodiscard]] virtual double get_disk_load() const { return 0; }
 
   /// A filter calls it instead, whenever Store::get_last_insert changes. Sync the latest `version` about once a second.
   virtual void store_last_insert(const Version& /*version*/) {}

@@ -134,8 +134,23 @@ void Store::check_clock(const Batch& batch) const {
   }
 }
 
+void Store::collect_inserts(const Batch& batch) {
+  std::vector<SessionEntry> entries;
+  decode_entries(batch.entries, state_.clock.tick, entries);
+  std::vector<SessionKey> keys(entries.size());
+  std::ranges::transform(entries, keys.begin(), &SessionEntry::key);
+  std::vector<StoredSession> stored(entries.size());
+  table_.find_batch(keys, stored);
+  BatchInserts inserts{batch.version};
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (!stored[index].is_live) encode_entries({&entries[index], 1}, inserts.entries);
+  }
+  if (!inserts.entries.empty()) collected_inserts_.push_back(std::move(inserts));
+}
+
 void Store::apply_batch(const Batch& batch, SharedBytes message, DirtyBits dirty_bits) {
   check_clock(batch);
+  if (collects_inserts_) collect_inserts(batch);
   const uint64_t session_count = table_.get_counts().total;
   const bool clears_covered = dirty_bits == DirtyBits::kClearCovered;
   if (!try_merge([&] { counters_.changes_applied += table_.merge_encoded(batch.entries, clears_covered); })) return;

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "replication/model/messages.h"
 #include "replication/model/options.h"
@@ -14,6 +16,12 @@
 #include "session/table.h"
 
 namespace seawall::replication {
+
+/// The encoded entries of the sessions that one batch has added.
+struct BatchInserts {
+  Version version;
+  Bytes entries;
+};
 
 /// This node's copy of the replicated data: the table, the state and the log, and how far they can be trusted. Every
 /// change to them goes through here.
@@ -86,6 +94,10 @@ class Store {
   void resubmit_truncated_entries();
   /// Adds those of `entries` that the table lacks, and that have not expired, as dirty entries.
   void keep_extra_sessions(ByteView entries);
+  /// While this is set, each applied batch is searched for its inserts, at the cost of one more look-up per entry.
+  void set_collects_inserts(bool collects_inserts) { collects_inserts_ = collects_inserts; }
+  [[nodiscard]] bool collects_inserts() const { return collects_inserts_; }
+  std::vector<BatchInserts> take_collected_inserts() { return std::exchange(collected_inserts_, {}); }
 
   // ---- Snapshots ----
 
@@ -122,6 +134,7 @@ class Store {
 
  private:
   void apply_batch(const Batch& batch, SharedBytes message, DirtyBits dirty_bits);
+  void collect_inserts(const Batch& batch);
   void update_left_incarnations(const Record& record);
   void check_clock(const Batch& batch) const;
   /// Runs `merge`, and returns true unless the table was full, which counts as divergence.
@@ -156,6 +169,7 @@ class Store {
   ViewChain abandoned_chain_;
   bool may_have_extra_sessions_ = false;
   std::vector<SessionEntry> truncated_entries_;
+  std::vector<BatchInserts> collected_inserts_;
   Version verified_version_;
   Version last_insert_;
   /// Nonzero from a node's Leave until its next Join.
@@ -165,6 +179,7 @@ class Store {
   uint64_t resubmission_count_ = 0;
   uint64_t extra_set_count_ = 0;
   uint64_t roster_revision_ = 0;
+  bool collects_inserts_ = false;
   bool was_verified_ = false;
   bool is_intact_ = false;
   bool is_from_disk_ = false;

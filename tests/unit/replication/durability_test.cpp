@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "replication/model/messages.h"
+#include "session/entry_codec.h"
 #include "tests/unit/replication/test_cluster.h"
 
 namespace seawall::replication {
@@ -141,6 +143,96 @@ TEST_F(DurabilityTest, ImageThatFallsOffTheRingIsReportedAndReplaced) {
   EXPECT_THAT(voter.disk_problems, testing::ElementsAre(HasSubstr("too slow")));
   voter.disk_queued_bytes = 0;
   EXPECT_TRUE(cluster.run_until([&] { return voter.get_image_id() > first_image; }, 10s));
+}
+
+/// Every voter's disk has room for inserts, but not for the log.
+class OverloadedDiskTest : public DurabilityTest {
+ protected:
+  OverloadedDiskTest() {
+    cluster.options.ring_bytes_max = 16384;
+    cluster.limits.timeouts.fill(10s);
+    cluster.nodes.clear();
+    cluster.start_all();
+    cluster.run_for(1s);
+    cluster.options.stored_rules = cluster.get_node(0).running_rules;
+    set_disk_load(1);
+    cluster.run_for(1s);
+  }
+
+  void set_disk_load(double load) {
+    for (const NodeId id : kVoters) cluster.get_node(id).disk_load = load;
+  }
+
+  void wait_until_images_fall_off_the_ring() {
+    const auto has_problem = [this](NodeId id) { return !cluster.get_node(id).disk_problems.empty(); };
+    ASSERT_TRUE(cluster.run_until([&] { return std::ranges::all_of(kVoters, has_problem); }, 60s));
+  }
+
+  /// Returns the number of sessions that a filter has when it first is ready.
+  size_t restart_site() {
+    std::array<std::vector<SharedBytes>, kVoters.size()> images;
+    for (const NodeId id : kVoters) images.at(id) = cluster.get_node(id).get_image();
+    start_without_images();
+    for (const NodeId id : kVoters) {
+      for (const SharedBytes& record : images.at(id)) EXPECT_TRUE(cluster.get_node(id).replica.restore_record(*record));
+    }
+    const TestNode& filter = cluster.get_node(3);
+    EXPECT_TRUE(cluster.run_until([&] { return filter.get_status().health == Health::kReady; }));
+    return filter.table.get_counts().total;
+  }
+};
+
+TEST_F(OverloadedDiskTest, PowerLossKeepsTheInsertsThatTheLogLacks) {
+  const size_t record_count = cluster.get_node(0).get_image().size();
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.insert_sessions(10, ProofLevel::kStrong), 10);
+  EXPECT_EQ(cluster.get_node(0).get_image().size(), record_count + 1);
+  EXPECT_EQ(restart_site(), 10);
+}
+
+TEST_F(OverloadedDiskTest, LogThatIsMostlyInsertsIsWrittenOnlyOnce) {
+  ASSERT_EQ(cluster.insert_sessions(kSessionCount, ProofLevel::kStrong), kSessionCount);
+  set_disk_load(0);
+  cluster.run_for(100ms);
+  size_t entry_count = 0;
+  for (const SharedBytes& record : cluster.get_node(0).get_image()) {
+    const Message message = decode_message(*record);
+    if (const auto* batch = std::get_if<Batch>(&message)) entry_count += count_entries(batch->entries);
+  }
+  EXPECT_EQ(entry_count, kSessionCount);
+}
+
+TEST_F(OverloadedDiskTest, ImageThatHasFallenOffTheRingStillReceivesInserts) {
+  wait_until_images_fall_off_the_ring();
+  ASSERT_EQ(cluster.insert_sessions(kSessionCount, ProofLevel::kStrong), kSessionCount);
+  cluster.run_for(4s);  // A new image has begun.
+  ASSERT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
+  EXPECT_EQ(restart_site(), kSessionCount + 1);
+}
+
+TEST_F(OverloadedDiskTest, EarlyRecordRevivesNoSessionOnceTheLogHasPassedIt) {
+  ASSERT_EQ(cluster.insert_sessions(10, ProofLevel::kStrong), 10);
+  set_disk_load(0);
+  cluster.run_for(22s);
+  ASSERT_EQ(cluster.insert_sessions(1, ProofLevel::kStrong), 1);
+  EXPECT_EQ(restart_site(), 1);
+}
+
+TEST_F(OverloadedDiskTest, RestartOfOneVoterRevivesNoSessionOfItsEarlyRecords) {
+  ASSERT_EQ(cluster.insert_sessions(10, ProofLevel::kStrong), 10);
+  cluster.run_for(22s);
+  ASSERT_EQ(cluster.get_node(3).table.get_counts().total, 0);
+  image = cluster.get_node(2).get_image();
+  start_from_image(2);
+  EXPECT_FALSE(cluster.run_until([this] { return cluster.get_node(3).table.get_counts().total != 0; }, 3s));
+  EXPECT_TRUE(cluster.are_all_ready());
+}
+
+TEST_F(OverloadedDiskTest, EarlyRecordsEndBeforeTheyCouldOverfillARestoredTable) {
+  wait_until_images_fall_off_the_ring();
+  for (int round = 0; round < 100; ++round) cluster.insert_sessions(kSessionCount, ProofLevel::kStrong);
+  EXPECT_THAT(cluster.get_node(0).disk_problems, testing::Contains(HasSubstr("takes no more")).Times(1));
+  EXPECT_EQ(restart_site(), 40'500);
 }
 
 TEST(SnapshotDonorTest, SixteenFiltersLoadOnceEachFromOneOverloadedTracker) {

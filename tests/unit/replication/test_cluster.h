@@ -43,6 +43,7 @@ class TestNode final : public Environment {
   void commit_image(ImageId image) override { committed_image_ = image; }
   void close_image(ImageId /*image*/) override {}
   [[nodiscard]] size_t get_disk_queued_bytes() const override { return disk_queued_bytes; }
+  [[nodiscard]] double get_disk_load() const override { return disk_load; }
   void report_disk_problem(const std::string& message) override { disk_problems.push_back(message); }
   void store_last_insert(const Version& version) override { stored_last_insert = version; }
   void publish_lease(const Lease& published) override { lease = published; }
@@ -71,6 +72,7 @@ class TestNode final : public Environment {
   size_t edit_batch_count = 0;
   ClassMoveProgress class_move_progress{kUnlimited};
   size_t disk_queued_bytes = 0;
+  double disk_load = 0;
   std::vector<std::string> disk_problems;
   std::vector<std::string> unready_reports;
   std::function<void(const Event&)> event_listener;
