@@ -189,9 +189,8 @@ void ImageWriter::append_early_records(Image& image, std::span<const BatchInsert
     image.early_entry_count += entry_count;
     if (committed_) records.emplace_back(version.index, entry_count);
     if (image.early_entry_count < entry_count_max) continue;
-    environment_.report_disk_problem(
-        fmt::format("the disk is too slow: the image has {} sessions beyond its log, and takes no more",
-                    image.early_entry_count));
+    environment_.report_disk_problem(fmt::format(
+        "the disk is too slow: the image has {} sessions beyond its log, and takes no more", image.early_entry_count));
   }
 }
 
@@ -226,8 +225,10 @@ void ImageWriter::start_image() {
 
 bool ImageWriter::does_other_voter_lack_image() const {
   const auto lacks_image = [this](NodeId voter) {
-    const ImageState state = peers_.get_peer(voter).summary.image_state.value_or(ImageState::kCommitted);
-    return voter != peers_.get_local_id() && (!peers_.is_reachable(voter) || state != ImageState::kCommitted);
+    const Summary& summary = peers_.get_peer(voter).summary;
+    const bool is_writing = summary.image_state.value_or(ImageState::kCommitted) == ImageState::kCommitted &&
+                            summary.is_verified;  // A deferred image receives nothing.
+    return voter != peers_.get_local_id() && (!peers_.is_reachable(voter) || !is_writing);
   };
   return std::ranges::any_of(peers_.get_voters(), lacks_image);
 }

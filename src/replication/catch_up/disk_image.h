@@ -14,7 +14,7 @@ namespace seawall::replication {
 /// only the version of its last insert, which shows whether an image is outdated.
 ///
 /// Invariant: no insert waits for refreshes on a slow disk. The log gets only what the next sync has room for. The
-/// inserts of the other batches precede it as early records, each of which repeats the header of the last written batch.
+/// inserts of the other batches precede it as early records, which repeat the header of the last written batch.
 class ImageWriter {
  public:
   explicit ImageWriter(Core& core);

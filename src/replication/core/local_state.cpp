@@ -24,6 +24,7 @@ Summary LocalState::summarize() const {
     const NodeSet trackers = find_fixed_mirror_trackers(peers_, routing);
     if (trackers.any()) result.routing->fixed_mirror_trackers = trackers;
   }
+  if (image_deferral == ImageDeferral::kProtected) result.image_state = ImageState::kCommitted;
   const bool may_bootstrap = clock_.get_now() < bootstrap_deadline && peers_.is_voter(peers_.get_local_id());
   if (!store_.was_verified() && (may_bootstrap || stored_last_insert.is_set()))
     result.start_state = StartState{may_bootstrap, stored_last_insert};
@@ -39,10 +40,16 @@ Summary LocalState::summarize() const {
 SiteData LocalState::assess_reachable_data() const {
   if (store_.was_verified()) return SiteData::kSufficient;
   const Summary own_summary = summarize();
-  return assess_site_data(peers_, [&](NodeId node) {
+  const auto find_summary = [&](NodeId node) {
     if (node == peers_.get_local_id()) return &own_summary;
     return peers_.is_reachable(node) ? &peers_.get_peer(node).summary : nullptr;
-  });
+  };
+  // No data is known to be missing while a voter has yet to read its image.
+  const auto has_deferred_image = [&](NodeId voter) {
+    return find_summary(voter) != nullptr && find_summary(voter)->image_state == ImageState::kCommitted;
+  };
+  if (std::ranges::any_of(peers_.get_voters(), has_deferred_image)) return SiteData::kSufficient;
+  return assess_site_data(peers_, find_summary);
 }
 
 bool LocalState::is_member() const {

@@ -84,6 +84,22 @@ TEST_F(DeferredImageTest, NoRecoveryStartsBeforeTheOnlyImageIsRead) {
   expect_ready_with_all_sessions();
 }
 
+TEST_F(DeferredImageTest, ForcedRecoveryWaitsForTheOnlyImage) {
+  cluster.options.bootstrap_deadline = Instant::min();
+  start_with_deferred_image(kVoter);
+  cluster.options.stored_rules.reset();
+  for (const NodeId id : {0, 1, 3, 4, 5}) cluster.start_node(id);
+  cluster.run_for(100ms);
+  std::vector<RequestId> requests;
+  for (const NodeId id : {NodeId{0}, kVoter}) {
+    EXPECT_EQ(cluster.get_node(id).get_status().unready_reason.find("seawall restore"), std::string::npos);
+    requests.push_back(cluster.start_request(id, &Replica::force_recovery));
+  }
+  cluster.run_for(100ms);
+  for (const RequestId request : requests) EXPECT_FALSE(cluster.results.contains(request));
+  expect_ready_with_all_sessions();
+}
+
 TEST_F(DeferredImageTest, ImageRestoresTheSiteIfEveryOtherTableIsLostDuringTheSnapshot) {
   start_transfer();
   for (const NodeId id : {0, 1, 3, 4, 5}) cluster.start_node(id);
