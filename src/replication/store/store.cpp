@@ -14,6 +14,22 @@ namespace {
 /// Horizons stand still during a snapshot until the live stream has added max_sessions divided by this.
 constexpr uint64_t kStreamedSessionDivisor = 4;
 
+/// Returns the tick at which a recovery of `chain` has left the branch of `state`, if `log` reaches back to it.
+std::optional<Tick> find_recovery_tick(const ReplicatedState& state, const Log& log, const ViewChain& chain) {
+  Tick tick = state.clock.tick;
+  Version version = state.chain.tip;
+  while (!chain.contains(version)) {
+    const LogEntry* entry = log.find_applied(version.index);
+    if (entry == nullptr) return std::nullopt;
+    for (const Record& record : decode_batch(*entry->message).records) {
+      if (std::holds_alternative<record::AdvanceTick>(record)) tick = tick - 1;
+    }
+    version = entry->previous;
+  }
+  const auto link = std::ranges::find(chain.links, version.index + 1, &ViewChain::Link::first_index);
+  return link != chain.links.end() && link->view.epoch > version.view.epoch ? std::optional(tick) : std::nullopt;
+}
+
 }  // namespace
 
 Store::Store(const ReplicaOptions& options, SessionTable& table, Environment& environment, Counters& counters)
@@ -193,17 +209,26 @@ void Store::prepare_reload(const ReplicatedState& state) {
   const bool is_ancestor = state.chain.contains(merged);
   const bool is_other_branch =
       !is_ancestor && merged.view != tip.view && !own_chain.contains(tip) && !state.chain.has_forgotten(merged);
+  std::optional<Tick> recovery_tick;
   if (is_other_branch && phase_ != Phase::kEmpty) {
     report_divergence(fmt::format("version {} is not an ancestor of {}", format_version(merged), format_version(tip)));
-    // The image's ticks may be ahead of the surviving branch's, so no horizon shows which of its sessions have expired.
-    if (is_from_disk_) return discard();
+    // The image's ticks may be ahead of the surviving branch's, so its sessions count as last seen at the recovery.
+    if (is_from_disk_) {
+      recovery_tick = find_recovery_tick(state_, log_, state.chain);
+      if (!recovery_tick || *recovery_tick <= std::ranges::min(state.clock.horizons)) return discard();
+    }
   }
   while (!log_.get_tail().empty() && state.chain.contains(log_.get_tail().front().version)) log_.take_first_of_tail();
   // Two branches count their ticks apart, so while a recovery collects this node's sessions, its clock expires none.
   const bool restarts_timeouts = is_other_branch && (merged > tip || state.awaited_nodes.test(local_id_));
   truncate_tail(0);
   counts_before_reload_ = get_session_counts();
-  table_.reset_for_reload(state.clock, restarts_timeouts);
+  ExpiryClock clock = state.clock;
+  if (recovery_tick) {
+    clock.tick = *recovery_tick;
+    for (Tick& horizon : clock.horizons) horizon = std::min(horizon, clock.tick - 1);
+  }
+  table_.reset_for_reload(clock, restarts_timeouts || recovery_tick);
   if (!is_ancestor) abandon_version();
 }
 

@@ -1,7 +1,6 @@
 // A cluster has one history, whichever data directories its nodes start with.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 
@@ -189,7 +188,6 @@ TEST_F(OutdatedImagesTest, SiteWaitsForTheMissingVolume) {
   expect_state(kStoredCount, {0});
 }
 
-// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
 TEST_F(OutdatedImagesTest, VolumeThatReturnsAfterAForcedRecoveryKeepsItsSessions) {
   cluster.run_for(1s);
   ASSERT_EQ(cluster.run_request(1, &Replica::force_recovery).outcome, RequestOutcome::kSucceeded);
@@ -198,7 +196,7 @@ TEST_F(OutdatedImagesTest, VolumeThatReturnsAfterAForcedRecoveryKeepsItsSessions
   cluster.run_for(2s);
   ASSERT_TRUE(cluster.run_until([this] { return cluster.are_all_ready(); }));
   const uint64_t session_count = cluster.get_node(kLastFilter).table.get_counts().total;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(session_count, kStoredCount), "session_count");
+  EXPECT_EQ(session_count, kStoredCount);
 }
 
 TEST_F(OutdatedImagesTest, SiteStartsIfNoVoterHasTheLastInsert) {
@@ -269,7 +267,6 @@ TEST_F(SiteDataTest, ForgottenPermitsStartNoSecondHistoryBesideAFilterWithData) 
   expect_wait("seawall restore");
 }
 
-// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
 TEST(TwoVoterDataTest, VoterReturnsToItsImageAfterTheLossOfItsOnlyDonor) {
   TestCluster cluster{2, 1};
   cluster.start_all();
