@@ -38,3 +38,8 @@ first can stop, which includes every site on which one router is off. The inputs
 
 The only sound rule waits until every session of the site has appeared at another filter or has expired: up to 18 hours per filter with the default
 timeouts. That contradicts the promised bound on a stop, so it was not built.
+
+**Refusal was tried, and reverted (K45):** A filter refused an unforced drain if no router had BFD with it and it had forwarded a packet of a session. That passed
+`test_a_drain_is_refused_while_a_router_without_bfd_has_silent_sessions`, but 17 other tests of 224 failed, which stop filters on sites without BFD. Three of them are rollbacks of a failed site, which
+`--force` could not unblock. It also misses a static router beside one with BFD, because packets of sessions are not counted by router. A complete fix needs those counts, and a way
+to declare to `upgrade` that a route has moved.
