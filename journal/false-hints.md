@@ -54,7 +54,7 @@ Two more causes appeared:
 - The test's own mirror sends its queues one by one. On overloaded cores it sent an answer's copy up to 58 ms before its cause's, which no tracker can
   know: 12 of 12 runs had false hints. With the cause sent first, as a router does, 0 of 12 had any.
 
-Not closed: a worker that has replied can still steal older copies from one that has not, and send their summaries up to 3 ms after that one's reply.
+A worker that has replied can still steal older copies from one that has not. [A second round](bugs/false-hint-after-work-stealing.md) covers those.
 
 In `own-flows-wildcard`, whose DNS replies come after 20 ms, on four shared cores: at scale 0.3, 100% of the look-ups succeeded in three runs before, and 100%,
 100% and 97.3% after; at scale 0.6, 95.5% before and 97.7% after. Two runs that the lab declared invalid for lack of CPU time had 66% and 71%, without a comparison.

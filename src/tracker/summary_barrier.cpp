@@ -5,14 +5,19 @@
 
 namespace seawall::tracker {
 
-void SummaryBarrier::set_peers(std::vector<Endpoint> peers) {
+void SummaryBarrier::set_peers(std::vector<Endpoint> peers, bool has_work_stealing) {
   peers_ = std::move(peers);
+  has_work_stealing_ = has_work_stealing;
   for (const Endpoint& peer : awaited_peers_) has_failed_ = has_failed_ || std::ranges::count(peers_, peer) == 0;
 }
 
 void SummaryBarrier::handle_message(BarrierMessage message, const Endpoint& peer) {
   if (message.is_reply) {
     if (message.round_number == round_number_) std::erase(awaited_peers_, peer);
+    if (needs_second_round_ && get_state() == State::kPassed) {
+      start_round();
+      needs_second_round_ = false;
+    }
     return;
   }
   Request& request = received_requests_[peer];
@@ -24,6 +29,7 @@ void SummaryBarrier::start_round() {
   ++round_number_;
   awaited_peers_ = peers_;
   has_failed_ = false;
+  needs_second_round_ = has_work_stealing_ && !peers_.empty();
   request_count_ = 0;
   next_request_time_ = Instant::min();
 }

@@ -20,6 +20,9 @@ struct BarrierMessage {
 ///
 /// A round sends a request to each peer. The peer replies once it has read the copies that preceded the request, and
 /// has sent their summaries, which the reply therefore follows.
+///
+/// With work stealing, a peer that has replied can still read such a copy from another's queue. Once all have replied,
+/// every such copy has been read, so a second round then covers it.
 class SummaryBarrier {
  public:
   using Sender = std::function<void(BarrierMessage message, const Endpoint& peer)>;
@@ -33,7 +36,7 @@ class SummaryBarrier {
   SummaryBarrier(uint64_t round_number, Sender sender) : sender_(std::move(sender)), round_number_(round_number) {}
 
   /// Sets the workers that receive copies. The round fails if it awaits any other.
-  void set_peers(std::vector<Endpoint> peers);
+  void set_peers(std::vector<Endpoint> peers, bool has_work_stealing = false);
   void handle_message(BarrierMessage message, const Endpoint& peer);
 
   // The requesting side.
@@ -64,6 +67,8 @@ class SummaryBarrier {
   uint64_t round_number_;
   std::vector<Endpoint> awaited_peers_;
   bool has_failed_ = false;
+  bool has_work_stealing_ = false;
+  bool needs_second_round_ = false;
   int request_count_ = 0;
   Instant next_request_time_;
   std::map<Endpoint, Request> received_requests_;

@@ -28,11 +28,13 @@ void SummaryRouter::set_trackers(const ClusterConfig& cluster, const std::bitset
                                  Instant now) {
   OwnerTable owners{};
   peers_.clear();
+  has_work_stealing_ = false;
   std::vector<uint64_t> best_scores(kOwnerSlotCount);
   // Both directions of a flow are mirrored at its server's site, so its owner is there.
   const std::string site = find_site(cluster, outboxes_.front().destination);
   for (const NodeConfig& node : cluster.nodes) {
     if (node.role != Role::kTracker || !usable_trackers[node.id] || (!site.empty() && node.site != site)) continue;
+    has_work_stealing_ = has_work_stealing_ || node.worker_count > 1;
     for (size_t worker_index = 0; worker_index < node.worker_count; ++worker_index) {
       const uint16_t outbox_index = find_or_add_outbox(get_summary_endpoint(node, worker_index));
       if (outbox_index != 0) peers_.push_back(outboxes_[outbox_index].destination);

@@ -46,6 +46,8 @@ class SummaryRouter {
 
   /// Returns the other workers of the site's usable trackers.
   const std::vector<Endpoint>& get_peers() const { return peers_; }
+  /// Returns whether a usable tracker of this site has several workers, which read each other's queues.
+  bool has_work_stealing() const { return has_work_stealing_; }
 
   /// Returns whether this worker gets the flow's summaries only as its previous owner, and so not from every peer.
   bool is_previous_owner(const SessionKey& key, Instant now) const {
@@ -83,6 +85,7 @@ class SummaryRouter {
   KeyedHash hash_;
   std::vector<Outbox> outboxes_;
   std::vector<Endpoint> peers_;
+  bool has_work_stealing_ = false;
   OwnerTable owners_{};
   OwnerTable previous_owners_{};
   Instant handover_end_ = Instant::min();

@@ -260,6 +260,16 @@ class FragmentBuffer::Shard {
     }
   }
 
+  void list_reported_fragments(Part part, NodeId filter, std::vector<AddressedNotice>& notices) {
+    const std::scoped_lock lock(mutex_);
+    for (const Datagram& datagram : parts_.at(part).datagrams) {
+      if (notices.size() >= kQueuedNoticeCountMax / 2) return;
+      for (const HeldFragment& fragment : datagram.fragments) {
+        if (fragment.is_reported) notices.push_back({{{datagram.key, fragment.range}}, filter});
+      }
+    }
+  }
+
  private:
   uint64_t hash_datagram(const DatagramKey& key, uint64_t pair_hash) const {
     return buffer_.hash_(std::array{pair_hash, key.source.low, uint64_t{key.identification}});
@@ -496,6 +506,14 @@ void FragmentBuffer::sweep_datagrams(Instant now, uint32_t filters_in_use, std::
   }
   std::vector<AddressedNotice> notices;
   for (const auto& shard : shards_) shard->sweep_datagrams(now, filters_in_use, groups, notices);
+  queue_notices(notices);
+}
+
+void FragmentBuffer::repeat_notices(NodeId filter) {
+  std::vector<AddressedNotice> notices;
+  for (const Part part : {kStrongAddress, kWeakAddress, kPassedFirstFragment}) {
+    for (const auto& shard : shards_) shard->list_reported_fragments(part, filter, notices);
+  }
   queue_notices(notices);
 }
 

@@ -140,6 +140,8 @@ class FragmentBuffer {
   }
   void receive_notices(std::span<const AddressedNotice> notices) { inbox_.append_notices(notices); }
   void queue_notices(std::span<const AddressedNotice> notices) { outbox_.append_notices(notices); }
+  /// Repeats to `filter` the notices of this filter's fragments whose datagrams are still in the buffer.
+  void repeat_notices(NodeId filter);
   bool has_queued_notices() const { return !outbox_.is_empty(); }
   std::vector<AddressedNotice> take_queued_notices() { return outbox_.take_notices(); }
 

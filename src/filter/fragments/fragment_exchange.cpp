@@ -1,8 +1,13 @@
 #include "filter/fragments/fragment_exchange.h"
 
-#include <map>
-
 namespace seawall::filter {
+namespace {
+
+/// After a longer outage, each filter forwards its fragments without a release.
+constexpr Duration kReleaseRetention = 2 * FragmentExchange::kSilenceTimeout;
+constexpr size_t kRetainedReleaseCountMax = size_t{1} << 16;
+
+}  // namespace
 
 void FragmentExchange::handle_report(NodeId source, const soft_state::FragmentReport& report, Instant now) {
   report_times_.at(source) = now;
@@ -10,6 +15,18 @@ void FragmentExchange::handle_report(NodeId source, const soft_state::FragmentRe
   notices.reserve(report.notices.size());
   for (const soft_state::FragmentNotice& notice : report.notices) notices.push_back({notice, source});
   buffer_.receive_notices(notices);
+  if (disconnected_nodes_[source] && now >= repetition_times_.at(source) + kHeartbeatInterval / 2) {
+    repeat_lost_notices(source, now);
+  }
+}
+
+void FragmentExchange::repeat_lost_notices(NodeId filter, Instant now) {
+  disconnected_nodes_.reset(filter);
+  repetition_times_.at(filter) = now;
+  buffer_.repeat_notices(filter);
+  for (const SentRelease& release : sent_releases_) {
+    if (release.notice.filter == filter) repeated_releases_[filter].notices.push_back(release.notice);
+  }
 }
 
 void FragmentExchange::handle_echo(NodeId source, const soft_state::FragmentEcho& echo, Instant now) {
@@ -20,8 +37,15 @@ void FragmentExchange::handle_echo(NodeId source, const soft_state::FragmentEcho
 
 void FragmentExchange::send_reports(const soft_state::Context& context) {
   // The report to all filters comes first, so a release follows the notices that were queued before it.
-  std::map<std::optional<NodeId>, soft_state::FragmentReport> reports;
-  for (const AddressedNotice& notice : buffer_.take_queued_notices()) reports[notice.filter].notices.push_back(notice);
+  auto reports = std::exchange(repeated_releases_, {});
+  for (const AddressedNotice& notice : buffer_.take_queued_notices()) {
+    reports[notice.filter].notices.push_back(notice);
+    if (notice.is_release) sent_releases_.push_back({notice, context.now});
+  }
+  while (!sent_releases_.empty() && (sent_releases_.size() > kRetainedReleaseCountMax ||
+                                     sent_releases_.front().time + kReleaseRetention < context.now)) {
+    sent_releases_.pop_front();
+  }
   is_streaming_ = !reports.empty();
   if (context.now >= next_heartbeat_time_) {
     next_heartbeat_time_ = context.now + kHeartbeatInterval;

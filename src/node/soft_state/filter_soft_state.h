@@ -39,7 +39,10 @@ class FilterSoftState final : public SoftStateHandler {
   FilterSoftStateQueues& add_worker() { return queues_.emplace_back(get_wakeup()); }
 
   void handle_message(NodeId source, const soft_state::Message& message, const soft_state::Context& context) override;
-  void handle_disconnection(NodeId node) override { announcer_.handle_disconnection(node); }
+  void handle_disconnection(NodeId node) override {
+    announcer_.handle_disconnection(node);
+    fragment_exchange_.handle_disconnection(node);
+  }
   Duration send_pending(const soft_state::Context& context) override;
   bool is_streaming(Instant now) const override {
     return (handover_log_.is_streaming(now) && !is_handover_sparse_) || now < answer_time_ + kPollInterval ||

@@ -181,7 +181,7 @@ void TrackerWorker::apply_view(const BatchView& view) {
   usable_trackers_ = view.usable_trackers;
   transport_.set_cluster(*view.cluster);
   router_.set_trackers(*view.cluster, usable_trackers_, view.now);
-  barrier_.set_peers(router_.get_peers());
+  barrier_.set_peers(router_.get_peers(), router_.has_work_stealing());
 }
 
 void TrackerWorker::discard_outdated_output(Instant stall_start, Instant now, const BatchView& view) {

@@ -419,6 +419,31 @@ TEST(SplitFragments, OfSessionsPassWhileOneDirectionBetweenTheirFiltersIsCutOrSl
   }
 }
 
+TEST(SplitFragments, PassCompletelyAfterAnOutageThatLostTheirNotices) {
+  const PacketSpec flow = make_udp(kPlayer, 5000);
+  for (const Duration outage : {20ms, 300ms, 600ms, 700ms, 900ms}) {
+    // The outage begins at each step of the exchange, and in either direction or both.
+    for (const int cut_filters : {0b01, 0b10, 0b11}) {
+      FragmentSite site(2);
+      site.add_session(flow);
+      site.advance_time(1s);
+      uint16_t count = 0;
+      const auto send_datagrams = [&](int datagram_count, Duration interval) {
+        for (int index = 0; index < datagram_count; ++index, site.advance_time(interval)) {
+          site.send_fragments(build_fragments(flow, count++));
+        }
+      };
+      send_datagrams(10, FragmentBuffer::kSweepInterval);
+      for (const int index : {0, 1})
+        site.nodes[index].send_delay = (cut_filters >> index & 1) != 0 ? Duration::max() : 0s;
+      send_datagrams(10, outage / 10);
+      for (FragmentSite::Node& node : site.nodes) node.send_delay = 0s;
+      site.advance_time(1s);
+      EXPECT_EQ(site.count_complete_datagrams(kPlayer), count) << outage / 1ms << " ms, filters " << cut_filters;
+    }
+  }
+}
+
 TEST(SplitFragments, StayHeldWhenAFilterRestarts) {
   const PacketSpec flow = make_udp(kPlayer, 5000);
   FragmentSite site(2);

@@ -116,8 +116,9 @@ class FragmentSite {
       if (!groups.empty()) record_batch(test.filter, test.filter.classify_fragment_groups(groups, test.context));
       context.other_filters = soft_state::NodeSet((uint64_t{1} << nodes.size()) - 1).reset(index);
       context.send_encoded = [&](NodeId target, const soft_state::EncodedMessage& message) {
-        if (!nodes[index].is_connected || !nodes[target].is_connected) return;
-        if (nodes[index].send_delay == Duration::max()) return;
+        if (!nodes[index].is_connected || !nodes[target].is_connected || nodes[index].send_delay == Duration::max()) {
+          return nodes[index].exchange.handle_disconnection(target);
+        }
         messages_.emplace(now_ + nodes[index].send_delay, SentMessage{static_cast<NodeId>(index), target, message});
       };
       nodes[index].exchange.send_reports(context);

@@ -35,6 +35,20 @@ TEST_F(SummaryBarrierTest, PassesOnceEveryPeerHasRepliedToTheCurrentRound) {
   EXPECT_EQ(barrier.get_state(), State::kPassed);
 }
 
+TEST_F(SummaryBarrierTest, AsksAgainForTheCopiesThatAPeerStoleAfterItsReply) {
+  barrier.set_peers({kFirstPeer, kSecondPeer}, /*has_work_stealing=*/true);
+  barrier.start_round();
+  for (const State expected_state : {State::kWaiting, State::kPassed}) {
+    sent_messages.clear();
+    barrier.send_requests(now);
+    ASSERT_EQ(sent_messages.size(), 2);
+    for (const auto& [request, peer] : sent_messages) {
+      for (int copy = 0; copy < 2; ++copy) barrier.handle_message({request.round_number, true}, peer);
+    }
+    EXPECT_EQ(barrier.get_state(), expected_state);
+  }
+}
+
 TEST_F(SummaryBarrierTest, FailsAfterOneSecondWithoutAReply) {
   barrier.start_round();
   for (const Instant end = now + 1s; now < end; now += 1ms) barrier.send_requests(now);
