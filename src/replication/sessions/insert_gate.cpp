@@ -39,6 +39,8 @@ bool InsertGate::may_route_to_stale_filter() const {
     const RouterSet possible_routers = used_routers | (has_silent_filter ? declared_routers : 0);
     return !peers_.get_sites().is_anycast() && (possible_routers & ~ready_routers) != 0;
   }
+  // Restarted nodes do not remember their sessions, and a filter has none until it has served for a while.
+  if (has_silent_filter && clock_.is_recent(outage_end_time_, kStallTimeout)) return true;
   return std::ranges::any_of(peers_.get_roster().nodes, [this](const RosterEntry& node) {
     const Peer& peer = peers_.get_peer(node.id);
     return peer.routed_time != kNever || peer.summary.routing.value_or(Routing{}).usable_routers != 0;
@@ -64,6 +66,10 @@ void InsertGate::update_gate() {
     sample_time_ = clock_.get_now();
     index_min_ = std::exchange(sampled_index_, store_.get_applied().index);
   }
+  has_serving_filter_ = has_serving_filter_ || std::ranges::any_of(peers_.get_filters(), [this](NodeId filter) {
+                          return peers_.get_peer(filter).summary.health != Health::kDown;
+                        });
+  if (!has_serving_filter_) outage_end_time_ = clock_.get_now();
   const NodeCounts current = peers_.count_nodes([this](NodeId node) { return is_current(node); });
   const NodeCounts behind = peers_.count_nodes([this](NodeId node) {
     const Summary& summary = peers_.get_peer(node).summary;

@@ -37,6 +37,9 @@ class InsertGate {
   Instant sample_time_ = kNever;
   uint64_t sampled_index_ = 0;
   uint64_t index_min_ = 0;
+  /// The last time at which this view had yet to hear of a filter that serves.
+  Instant outage_end_time_ = kNever;
+  bool has_serving_filter_ = false;
   bool are_filters_behind_ = false;
   bool is_view_witnessed_ = false;
   bool is_open_ = false;

@@ -159,6 +159,12 @@ TEST(Campaign, SessionExpiresWithinItsBoundAfterAProbationOfASite) {
                       "power-loss {0,3,4} start=14074");
 }
 
+// Every other node has restarted and has no BFD session yet, so the site looks like one with static routes.
+TEST(Campaign, InsertsWaitForACutOffFilterAfterARestartOfAllOtherNodes) {
+  const CampaignOptions options{.pattern = "power-loss-with-missing-filter", .is_extended = true, .has_variants = true};
+  expect_no_violation(make_campaign_scenario(options, 53'000'229), "stop {0,1,2,6} start=5645");
+}
+
 // The voter has queued flows when it is paused, and names no version by which the primary could date them.
 TEST(Campaign, LoadingVoterWhoseClockStoodStillRevivesNoSession) {
   expect_no_violation(make_campaign_scenario({.is_extended = true, .has_variants = true}, 7'290'465),
