@@ -11,3 +11,6 @@
 **Test.** `test_a_block_follows_a_server_that_moves_in_two_runs`.
 
 **Not covered.** Between the two edits the block covers only the old address. A mode still ends, and so does a block if pushes make the two steps.
+
+**Regression.** A model tester found that the moved block replaced a longer one at the remaining address. The later expiry now stays
+(`BlockOfARemovedAddressShortensNoBlockOfTheRemainingOne`).

@@ -11,3 +11,5 @@
 **Test.** `BlockTakesOverAManualDiversionAtItsEnd`. Only the tester's case, which passes, covers the time of the scan.
 
 **Cost.** One scan of the table per manual diversion, while a block exists.
+
+A second model tester found the same gap after the suspension that `upstream withdraw --for` sets. A scan is now due then too; only that tester's case covers it.

@@ -7,6 +7,6 @@
 **Cause:** Since [the previous fix](sync-swapped-profiles.md), `find_former_service` ranks both lists by number, whichever port is the primary one. That is the
 order that the manual states. No record says which listed port was the primary one (read, not confirmed).
 
-**Fix:** The new primary port continues the listed port that has the egg's profile. Without `--profile`, the order of the numbers still decides.
+**Fix:** The new primary port continues the listed port that has the egg's profile. Without `--profile` it continues the lowest former port, as in 503db637, which is wrong if a lower port was no primary one.
 
 **Test:** `test_a_profile_stays_with_the_primary_port`.

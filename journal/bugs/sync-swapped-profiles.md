@@ -6,6 +6,6 @@
 
 **Cause.** The new ports were ranked with the primary one first, and the former ones by number.
 
-**Fix.** Both are ranked by number if there are equally many, as the manual says.
+**Fix.** The port with the egg's `--profile` is the former primary one. Ranking both lists by number, which was tried first, only moved the bug to other port orders. Without the option the bug remains.
 
 **Test.** `test_a_profile_stays_with_the_primary_port`.

@@ -235,6 +235,15 @@ def test_a_profile_stays_with_the_primary_port(cluster, panel, former_port, port
     assert set(services) == {"tcp/25570:minecraft", "udp/25570", *list_services(port)}
 
 
+def test_the_primary_port_continues_the_lowest_one_without_a_profile_option(cluster, panel):
+    panel.put_server(1, f"{SERVER}:25565", f"{SERVER}:25575", egg=3)
+    sync_panel(cluster, panel, "--profile", "3=tcp:minecraft")
+    panel.put_server(1, f"{SERVER}:25590", f"{SERVER}:25580", egg=3)
+    sync_panel(cluster, panel)
+    services = list_servers(cluster)["00000001.panel"][1][SERVER]
+    assert set(services) == {"tcp/25590:minecraft", "udp/25590", *list_services(25580)}
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="no record says which listed port was the primary one")
 def test_a_profile_follows_a_primary_port_that_changes_in_several_runs(cluster, panel):
     panel.put_server(1, f"{SERVER}:27015")

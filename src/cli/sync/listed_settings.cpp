@@ -59,17 +59,11 @@ const Service* find_former_service(std::span<const Server> listed, const PanelSe
     if (!vacated_services.contains(allocation.port)) new_ports.insert(allocation.port);
   }
   for (const PanelAllocation& allocation : server.allocations) vacated_services.erase(allocation.port);
-  if (former_primary_port) {
-    const auto former_primary = vacated_services.extract(*former_primary_port);
-    if (port == primary->port) return former_primary ? former_primary.mapped() : nullptr;
-    new_ports.erase(primary->port);
-  }
-  // Unless every port has a successor, an unknown former primary port is taken to be the lowest.
-  const bool is_primary_first = new_ports.size() != vacated_services.size();
-  const auto get_rank = [&](uint16_t new_port) {
-    return is_primary_first && new_port == primary->port ? -1 : new_port;
-  };
-  const auto index = std::ranges::count_if(new_ports, [&](uint16_t other) { return get_rank(other) < get_rank(port); });
+  if (vacated_services.empty()) return nullptr;
+  const auto former_primary = vacated_services.extract(former_primary_port.value_or(vacated_services.begin()->first));
+  if (port == primary->port) return former_primary ? former_primary.mapped() : nullptr;
+  new_ports.erase(primary->port);
+  const auto index = std::distance(new_ports.begin(), new_ports.lower_bound(port));
   return index < std::ssize(vacated_services) ? std::next(vacated_services.begin(), index)->second : nullptr;
 }
 

@@ -21,8 +21,9 @@ const rules::Service* find_listed_service(std::span<const rules::Server> listed,
 std::optional<uint16_t> find_port_with_profile(std::span<const rules::Server> listed, Transport transport,
                                                std::string_view profile_name);
 
-/// Like find_listed_service. If the primary port of `server` is new, though, it continues `former_primary_port`, and
-/// the other new ports continue the listed ports that it no longer has, in ascending order.
+/// Like find_listed_service. If the primary port of `server` is new, though, it continues `former_primary_port` or
+/// else the lowest former one, and the other new ports continue the listed ports that it no longer has, in ascending
+/// order.
 const rules::Service* find_former_service(std::span<const rules::Server> listed, const PanelServer& server,
                                           const Address& address, Transport transport, uint16_t port,
                                           std::optional<uint16_t> former_primary_port);

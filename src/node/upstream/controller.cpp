@@ -287,12 +287,14 @@ void Controller::check_blocks() {
       checked_rules != rules &&
       (!checked_rules || get_block_inputs(checked_rules->get_spec()) != get_block_inputs(rules->get_spec()));
   const WallTime wall_time = read_wall_time();
-  // A block may depend on a manual diversion, which nothing renews.
-  const bool is_handover_due =
-      std::ranges::any_of(replica_.get_set()->list_active(Kind::kDiversion, wall_time), [&](const Announcement& entry) {
-        const WallTime due_time = std::max(entry.end_time - kHandoverTime, entry.change_time);
-        return entry.is_manual && block_scan_time_ <= due_time && due_time < wall_time;
-      });
+  // A block needs a diversion again at the end of a manual one, which nothing renews, and at the end of a suspension.
+  const auto has_become_due = [&](const Announcement& entry) {
+    if (entry.kind != Kind::kDiversion || entry.command_time == 0) return false;
+    const WallTime end_time = entry.is_active(wall_time) ? entry.end_time - kHandoverTime : entry.suspension_end;
+    const WallTime due_time = std::max(end_time, entry.change_time);
+    return (entry.is_manual || entry.suspension_end != 0) && block_scan_time_ <= due_time && due_time < wall_time;
+  };
+  const bool is_handover_due = std::ranges::any_of(replica_.get_set()->list_all(), has_become_due);
   const bool needs_scan = are_blocks_new || !has_all_keys || is_handover_due || now >= progress.next_scan_time;
   if (!needs_scan && keys.empty()) return;
   if (needs_scan) {

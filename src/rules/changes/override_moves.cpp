@@ -43,7 +43,8 @@ std::optional<std::vector<Rule>> move_block(const Rule& block, const Succession&
   return rules;
 }
 
-void plan_block_moves(std::span<const Rule* const> blocks, const Succession& succession, OverrideMoves& moves) {
+void plan_block_moves(std::span<const Rule* const> blocks, std::span<const Rule> all_rules,
+                      const Succession& succession, OverrideMoves& moves) {
   std::map<std::string, Rule> added_by_name;
   std::vector<const Rule*> moved_blocks;
   ItemCounter ended;
@@ -60,6 +61,14 @@ void plan_block_moves(std::span<const Rule* const> blocks, const Succession& suc
       Rule& added = added_by_name.try_emplace(rule.name, rule).first->second;
       if (added.expiry_time < rule.expiry_time) added = rule;
     }
+  }
+  // A moved block replaces one that stays only if it lasts longer.
+  const absl::flat_hash_set<const Rule*> affected_blocks(blocks.begin(), blocks.end());
+  for (const Rule& rule : all_rules) {
+    const auto added = added_by_name.find(rule.name);
+    if (added != added_by_name.end() && !affected_blocks.contains(&rule) &&
+        added->second.expiry_time <= rule.expiry_time)
+      added_by_name.erase(added);
   }
   for (const Rule* block : moved_blocks) {
     const auto added = added_by_name.find(block->name);
@@ -213,7 +222,7 @@ OverrideMoves plan_override_moves(const Spec& previous, const ServerEditPlan& pl
   OverrideMoves moves;
   if (affected_blocks.empty() && affected_modes.empty()) return moves;
   const Succession succession(previous, plan);
-  plan_block_moves(affected_blocks, succession, moves);
+  plan_block_moves(affected_blocks, rules, succession, moves);
   plan_mode_moves(affected_modes, succession, moves);
   return moves;
 }

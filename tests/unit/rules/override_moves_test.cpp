@@ -39,6 +39,15 @@ class OverrideMovesTest : public RuleEditorTest {
   }
 };
 
+TEST_F(OverrideMovesTest, BlockOfARemovedAddressShortensNoBlockOfTheRemainingOne) {
+  ASSERT_EQ(apply_operation(ServerEdit{{make_server(1, "udp/1", "a"), make_server(2, "udp/1", "a")}}).status, kApplied);
+  ASSERT_EQ(apply_operation(Block{kSource, "192.0.2.1:1", 60}).status, kApplied);
+  ASSERT_EQ(apply_operation(Block{kSource, "192.0.2.2:1", 3600}).status, kApplied);
+  const Rule longer_block = get_spec().rules.back();
+  ASSERT_EQ(apply_operation(ServerEdit{.removed_servers = {"192.0.2.1"}}).status, kApplied);
+  EXPECT_THAT(get_spec().rules, ElementsAre(longer_block));
+}
+
 TEST_F(OverrideMovesTest, EndWithTheirServer) {
   for (const std::string identifier : {"a", "192.0.2.1"}) {
     put_server(make_server(1, "udp/1", "a"));
