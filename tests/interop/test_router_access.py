@@ -2,6 +2,7 @@
 
 import select
 import socket
+import struct
 import sys
 
 import pytest
@@ -70,6 +71,39 @@ def test_only_nodes_can_send_through_the_tunnel(site: RoutedSite) -> None:
     assert server.read_log().split() == ["listening", "node"]
 
 
+@pytest.mark.parametrize("form", ["plain", "ip-options", "fragments"])
+def test_only_nodes_can_send_through_the_tunnel_after_a_firewall_reload(site: RoutedSite, form: str) -> None:
+    def send_tunnel_packet(sender: Namespace, address: str, text: bytes, vni: int = 1) -> None:
+        inner = bytearray(build_udp(CLIENT_ADDRESSES[0], 1000, UDP_SERVER, 9000, text))
+        inner[10:12] = (-int.from_bytes(inner[:20]) % 0xFFFF).to_bytes(2)  # The header checksum.
+        inner[26:28] = bytes(2)  # No UDP checksum.
+        payload = VXLAN_HEADER[:6] + bytes([vni, 0]) + bytes.fromhex("020000000001 020000000002 0800") + inner
+        datagram = struct.pack("!4H", 1000, 4789, 8 + len(payload), 0) + payload
+        options = bytes([1] * 4) if form == "ip-options" else b""
+        parts = {0x2000: datagram[:8], 1: datagram[8:]} if form == "fragments" else {0: datagram}
+        raw_socket = open_socket(sender, socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW)
+        for fragment_field, part in parts.items():  # The kernel fills in the length, the checksum and the source.
+            header = struct.pack("!BBHHHBB6x", 0x45 + len(options) // 4, 0, 0, vni, fragment_field, 64, 17)
+            raw_socket.sendto(header + socket.inet_aton(address) + options + part, (address, 0))
+
+    node = create_node(site)
+    server = bind_socket(site.servers, UDP_SERVER, 9000)
+    site.router.run_command("bash", write_edited_script(site), "create")  # A repetition keeps the guard.
+    site.router.run_script("nft flush ruleset")
+    for sender in (site.internet, site.servers):
+        for address in ("203.0.113.1", "192.0.2.1"):
+            send_tunnel_packet(sender, address, b"outsider")
+    send_tunnel_packet(node, "192.0.2.1", b"node")
+    assert server.recv(100) == b"node"
+
+    if form != "fragments":  # The router's own tunnels have other VNIs.
+        site.router.run_script("""
+            ip link add own up address 02:00:00:00:00:01 type vxlan id 3 dstport 4789
+            sysctl net.ipv4.conf.{all,own}.rp_filter=0""")
+        send_tunnel_packet(site.internet, "203.0.113.1", b"own tunnel", vni=3)
+        assert server.recv(100) == b"own tunnel"
+
+
 def test_only_the_router_reaches_the_ports_of_a_node(site: RoutedSite) -> None:
     node = create_node(site)
     receivers = {
@@ -99,7 +133,7 @@ def test_a_forged_server_packet_does_not_reach_the_trackers(site: RoutedSite, mi
     site.router.run_script(f"ip route add 100.64.0.2 via {UDP_SERVER}; ip route add 2001:db8:f::2 via {IPV6_SERVER}")
     if mirrored_interface == "uplink":
         site.router.run_script("""
-            tc qdisc del dev servers clsact; tc qdisc add dev uplink clsact
+            tc qdisc del dev servers clsact; tc qdisc replace dev uplink clsact
             for direction in ingress egress; do
               tc filter add dev uplink $direction u32 match u32 0 0 action mirred egress mirror dev trackers
             done""")
