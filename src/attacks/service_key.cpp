@@ -23,6 +23,7 @@ const rules::Server* find_listed_server(const rules::Spec& spec, const ServiceKe
   const std::span<const rules::Server> servers = rules::find_servers(spec, key.address);
   if (servers.empty()) return nullptr;
   if (key.service != nullptr) return &servers[servers.size() == 1 ? 0 : key.service->entry_index];
+  if (std::ranges::binary_search(spec.once_shared_addresses, key.address)) return nullptr;
   const rules::Customer* customer = rules::find_customer(spec, servers.front().name);
   return servers.size() > 1 || (customer != nullptr && customer->had_neighbours) ? nullptr : servers.data();
 }

@@ -49,11 +49,17 @@ def write_session_file(path: Path, indexes: range, timeout_class: str) -> int:
     return checksum
 
 
+def read_header(response: http.client.HTTPResponse) -> bytes:
+    """Returns the format line and the column names, without the export time that a site with tenants adds."""
+    format_line, line = response.readline(), response.readline()
+    return format_line + (response.readline() if line.startswith(b"# seawall sessions exported ") else line)
+
+
 def read_exported_rows(cluster: Cluster, name: str, prefixes: tuple[str, ...]) -> Iterator[list[bytes]]:
     """Yields, in batches, the sessions that node `name` has for servers in `prefixes`."""
     for prefix in prefixes:
         with cluster.open_request(name, f"/v1/sessions/export?server={prefix}", None, timeout=120) as response:
-            if response.status != 200 or response.read(len(HEADER)) != HEADER:
+            if response.status != 200 or read_header(response) != HEADER:
                 raise http.client.HTTPException(f"the export of {prefix} has status {response.status} or no header")
             remainder = b""
             while chunk := response.read(1 << 20):

@@ -93,7 +93,6 @@ def test_an_assignment_at_an_outdated_node_hides_no_later_session(site: Customer
     assert list_clients(site, site.create_token("red")) == {"203.0.113.9:1000"}
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an import gives sessions new values after the scan")
 def test_an_import_after_an_assignment_reveals_no_player_of_the_previous_tenant(
     site: CustomerSite, tmp_path: Path
 ) -> None:
@@ -112,3 +111,26 @@ def test_an_import_after_an_assignment_reveals_no_player_of_the_previous_tenant(
     cluster.run("sessions", "import", tmp_path / "sessions.csv")
     wait_until(lambda: list_clients(site))
     assert list_clients(site, site.create_token("green")) == set()
+
+
+def test_an_added_port_and_a_restore_hide_no_own_player(site: CustomerSite, tmp_path: Path) -> None:
+    cluster = site.cluster
+    with Network(cluster) as network:
+        network.establish_session(40000)
+    token = site.create_token("red")
+    clients = wait_until(lambda: list_clients(site, token))
+    server = describe_game_server("red")
+    server["addresses"][0]["services"].append("udp/27020")
+    site.put_servers(server)
+    assert list_clients(site, token) == clients
+
+    (cluster.directory / "rules.toml").write_text(cluster.run("rules", "show").stdout)
+    assert "exported 1 sessions" in cluster.run("sessions", "export", tmp_path / "sessions.csv").stdout
+    cluster.stop_nodes(*site.nodes)
+    cluster.restore()
+    site = CustomerSite(cluster)
+    cluster.start_nodes(*site.nodes)
+    cluster.wait_until_ready()
+    cluster.run("sessions", "import", tmp_path / "sessions.csv")
+    wait_until(lambda: list_clients(site))
+    assert list_clients(site, site.create_token("red")) == clients

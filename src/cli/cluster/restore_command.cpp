@@ -68,6 +68,7 @@ void run_restore(const RestoreOptions& options) {
   // Neither a backup nor one node's disk shows which tokens were revoked later.
   if (token_count != 0 && !keeps_tokens) {
     spec.tokens.clear();
+    if (spec.customers.empty()) spec.once_shared_addresses.clear();
     rule_text = rules::format_rules(spec);
   }
   load_secrets(backup);  // Only for its errors.

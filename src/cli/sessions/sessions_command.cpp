@@ -54,13 +54,17 @@ void run_list(const CommonOptions& common, const HttpQuery& query) {
 /// Passes the session file to `write` in parts, and returns the number of sessions.
 uint64_t download_sessions(const AdminClient& node, const HttpQuery& query, ProgressDisplay& progress,
                            const std::function<void(std::string_view)>& write) {
-  auto header_line_count = std::ranges::count(rules::format_session_header(), '\n');
+  bool is_in_header = true;  // Comment lines, and then the column names.
+  std::string header_line;
   uint64_t session_count = 0;
   const auto write_part = [&](std::string_view part) {
     throw_if_interrupted();
-    for (; header_line_count > 0 && !part.empty(); part.remove_prefix(1)) {
+    for (; is_in_header && !part.empty(); part.remove_prefix(1)) {
       write(part.substr(0, 1));
-      if (part.front() == '\n' && --header_line_count == 0) write(fmt::format("{}\n", rules::kSessionFileBegin));
+      header_line += part.front();
+      if (part.front() != '\n') continue;
+      is_in_header = std::exchange(header_line, {}).starts_with('#');
+      if (!is_in_header) write(fmt::format("{}\n", rules::kSessionFileBegin));
     }
     write(part);
     session_count += std::ranges::count(part, '\n');
@@ -94,14 +98,15 @@ void run_export(const CommonOptions& common, const HttpQuery& query, const std::
 }
 
 /// Reads the whole file before anything is sent, so that a bad line changes nothing. Returns encoded batches.
-std::vector<Bytes> read_batches(const std::string& path, ProgressDisplay& progress) {
+std::vector<Bytes> read_batches(const std::string& path, ProgressDisplay& progress,
+                                std::optional<int64_t>& export_time) {
   constexpr size_t kBatchSize = 16384;
   std::ifstream file;
   if (path != "-") file.open(path, std::ios::binary);
   if (!file) throw_system_error("cannot open {}", path);
   std::vector<Bytes> batches;
   uint64_t count = 0;
-  rules::parse_session_file(path == "-" ? std::cin : file, path, [&](const SessionEntry& entry) {
+  export_time = rules::parse_session_file(path == "-" ? std::cin : file, path, [&](const SessionEntry& entry) {
     if (count++ % kBatchSize == 0) {
       batches.emplace_back();
       progress.set_activity(fmt::format("checked {} sessions", count - 1));
@@ -113,16 +118,15 @@ std::vector<Bytes> read_batches(const std::string& path, ProgressDisplay& progre
 
 void run_import(const CommonOptions& common, const std::string& path) {
   ProgressDisplay progress("reading the sessions");
-  const std::vector<Bytes> batches = read_batches(path, progress);
+  std::optional<int64_t> export_time;
+  const std::vector<Bytes> batches = read_batches(path, progress, export_time);
+  HttpQuery query{{"format", "1"}};
+  if (export_time) query.emplace("export_time", std::to_string(*export_time));
   const AdminClient node = find_serving_nodes(common, true)[0];
   std::map<std::string, uint64_t> totals{{"established_count", 0}, {"unprotected_count", 0}, {"refused_count", 0}};
   for (const Bytes& batch : batches) {
-    const json result = node.request_json({"POST",
-                                           "/v1/sessions/import",
-                                           {{"format", "1"}},
-                                           to_string_view(batch),
-                                           "application/octet-stream",
-                                           std::chrono::seconds(60)});
+    const json result = node.request_json({"POST", "/v1/sessions/import", query, to_string_view(batch),
+                                           "application/octet-stream", std::chrono::seconds(60)});
     for (auto& [name, total] : totals) total += result[name].get<uint64_t>();
     progress.set_activity(fmt::format("imported {} sessions", totals["established_count"]));
     if (result["refused_count"] > 0 && result["established_count"] == 0) {

@@ -1,5 +1,6 @@
 // Lists, exports and imports the live sessions.
 #include <algorithm>
+#include <ctime>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -74,11 +75,14 @@ void export_sessions(AdminApi& api, const HttpRequest& request, HttpResponse& re
   request.refuse_unknown_parameters({"client", "server", "protocol"});
   std::string text;
   bool has_begun = false;
-  const SessionSelector selector = parse_selector(request, api.get_context().get_rules().get());
+  const auto rule_set = api.get_context().get_rules();
+  const SessionSelector selector = parse_selector(request, rule_set.get());
+  std::optional<int64_t> export_time;  // Only tenants need it. Otherwise, equal tables give equal files.
+  if (rule_set != nullptr && !rule_set->get_spec().customers.empty()) export_time = std::time(nullptr);
   scan_sessions(api, selector, [&](std::span<const SessionEntry> entries, double /*fraction*/) {
     if (!std::exchange(has_begun, true)) {
       response.begin_stream("text/csv");
-      response.write(rules::format_session_header());
+      response.write(rules::format_session_header(export_time));
     }
     text.clear();
     for (const SessionEntry& entry : entries) rules::append_session_row(entry, text);
@@ -165,7 +169,7 @@ void establish_entries(AdminApi& api, const rules::Timeouts& timeouts, std::vect
 
 void import_sessions(AdminApi& api, const HttpRequest& request, HttpResponse& response) {
   constexpr size_t kEntryCountMax = 65536;
-  request.refuse_unknown_parameters({"format"});
+  request.refuse_unknown_parameters({"format", "export_time"});
   const auto rule_set = api.get_context().get_rules();
   if (rule_set == nullptr) throw HttpError(kHttpUnavailable, "the node runs no rule set yet; wait until it is ready");
   if (request.get_integer("format", 0) != 1)
@@ -180,6 +184,8 @@ void import_sessions(AdminApi& api, const HttpRequest& request, HttpResponse& re
   });
   for (SessionEntry& entry : entries) rules::raise_timeout_class(*rule_set, entry);
   const size_t submitted_count = entries.size();
+  if (const int64_t export_time = request.get_integer("export_time", 0); export_time != 0)
+    record_imported_flows(api, entries, export_time, *request.memory);
   refresh_entries(api, entries);
   establish_entries(api, rule_set->get_spec().timeouts, entries);
   response.send_json({{"established_count", submitted_count - entries.size()},

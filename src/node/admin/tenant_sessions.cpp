@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "io/clock.h"
+#include "node/admin/rule_changer.h"
 #include "node/admin/rules_endpoints.h"
 #include "node/admin/server_endpoints.h"
 #include "node/admin/session_queries.h"
@@ -76,6 +77,29 @@ void record_former_flows(AdminApi& api, rules::ServerEdit& edit) {
   for (const auto& [name, hashes] : hashes_by_name) edit.former_flows[name] = rules::make_flow_filter(hashes);
 }
 
+void record_imported_flows(AdminApi& api, std::span<const SessionEntry> entries, int64_t export_time,
+                           MemoryReservation& memory) {
+  wait_for_current_rules(api, /*ignores_pending_set=*/true);
+  const auto rule_set = api.get_context().get_rules();
+  std::map<std::string, std::vector<uint64_t>> hashes_by_name;
+  for (const SessionEntry& entry : entries) {
+    for (const rules::Server& server : find_servers(rule_set->get_spec(), entry.key.server)) {
+      const rules::Customer* customer = find_customer(rule_set->get_spec(), server.name);
+      if (customer != nullptr && !customer->tenant.empty() &&
+          get_assignment_time(*customer, entry.key) >= export_time &&
+          SelectedServer{.entries = {&server}}.has_flow(entry.key) && !is_former_flow(*customer, entry.key)) {
+        hashes_by_name[server.name].push_back(rules::hash_flow(entry.key));
+      }
+    }
+  }
+  if (hashes_by_name.empty()) return;
+  rules::ServerEdit edit;
+  for (const auto& [name, hashes] : hashes_by_name) edit.imported_flows[name] = rules::make_flow_filter(hashes);
+  RuleChanger(api).submit_request(
+      {.id = rules::draw_request_id(), .author = "sessions import", .is_confirmed = true, .operation = std::move(edit)},
+      /*may_be_repeated=*/false, memory, nullptr);
+}
+
 void wait_until_new_sessions_are_visible(AdminApi& api) {
   // The most by which make_activity_test errs: it rounds the age down, and a tick may end at once or be shortened.
   constexpr Duration kTickErrorMax = 2 * replication::kLocalTickDuration + replication::kTickCreditMax;
@@ -85,13 +109,16 @@ void wait_until_new_sessions_are_visible(AdminApi& api) {
 }
 
 std::function<bool(const SessionEntry&)> make_ownership_test(AdminApi& api, const rules::Customer& customer) {
-  return [&api, &customer, is_later = make_activity_test(api.get_context(), customer.assignment_time),
+  std::map<int64_t, std::function<bool(const SessionEntry&)>> tests_by_time{
+      {customer.assignment_time, make_activity_test(api.get_context(), customer.assignment_time)}};
+  for (const rules::LaterAssignment& later : customer.later_assignments)
+    tests_by_time.emplace(later.time, make_activity_test(api.get_context(), later.time));
+  return [&api, &customer, tests_by_time = std::move(tests_by_time),
           continued = std::optional<traffic::FlowHashes>()](const SessionEntry& entry) mutable {
-    const uint64_t flow_hash = rules::hash_flow(entry.key);
-    // `former_flows` lacks the sessions that started between the scan and the assignment.
-    if (!rules::may_contain_flow(customer.former_flows, flow_hash)) return is_later(entry);
+    // The flow filters lack the sessions that started between the scan and the assignment.
+    if (!is_former_flow(customer, entry.key)) return tests_by_time.at(get_assignment_time(customer, entry.key))(entry);
     if (!continued) continued = traffic::fetch_continued_flows(api, customer);
-    return continued->contains(flow_hash);
+    return continued->contains(rules::hash_flow(entry.key));
   };
 }
 

@@ -13,6 +13,11 @@ namespace seawall {
 /// scans the session table for the assigned servers, and throws HttpError 503 if either fails.
 void record_former_flows(AdminApi& api, rules::ServerEdit& edit);
 
+/// Records in the rule set those `entries` whose port its tenant got at or after `export_time`, in seconds since 1970.
+/// Throws HttpError if this node is not current, or the change fails.
+void record_imported_flows(AdminApi& api, std::span<const SessionEntry> entries, int64_t export_time,
+                           MemoryReservation& memory);
+
 /// Call it after an assignment, without a lock. It sleeps for up to 1.7 s, until a new session passes the test below.
 void wait_until_new_sessions_are_visible(AdminApi& api);
 

@@ -41,7 +41,7 @@ TrafficRecorder::Owner TrafficRecorder::find_owner(KeyCache& cache, const attack
     if (owner.server_name.empty()) return {};
     const rules::Customer* customer = rules::find_customer(cache.rules->get_spec(), owner.server_name);
     entry->second = {make_series_key(hash_, owner.tenant, owner.server_name)};
-    if (customer != nullptr && !customer->former_flows.empty())
+    if (customer != nullptr && (!customer->former_flows.empty() || !customer->later_assignments.empty()))
       entry->second = {entry->second.series_key, customer, make_assignment_key(*customer)};
   }
   return entry->second;
@@ -52,10 +52,10 @@ void TrafficRecorder::record_continued_flow(const Owner& owner, const attacks::P
       !filter::Verdict{sample.reason, sample.is_observed}.is_forwarded()) {
     return;
   }
-  const uint64_t flow_hash = rules::hash_flow(
-      {sample.source, sample.destination, sample.source_port, sample.destination_port, Transport{sample.protocol}});
-  if (rules::may_contain_flow(owner.customer->former_flows, flow_hash))
-    continued_flows_.add_flow(owner.assignment_key, flow_hash);
+  const SessionKey key{sample.source, sample.destination, sample.source_port, sample.destination_port,
+                       Transport{sample.protocol}};
+  if (rules::is_former_flow(*owner.customer, key))
+    continued_flows_.add_flow(owner.assignment_key, rules::hash_flow(key));
 }
 
 void TrafficRecorder::read_samples(std::shared_ptr<const rules::RuleSet> rules, Instant now, int64_t wall_time_ms) {

@@ -43,7 +43,7 @@ static void visit_fields(auto& codec, Is<SessionCheck> auto& check) {
 }
 static bool uses_added_fields(const ServerEdit& edit) {
   return !edit.replaced_names.empty() || !edit.tenants.empty() || !edit.former_flows.empty() ||
-         std::ranges::any_of(edit.omitted_settings, &OmittedSettings::has_services);
+         !edit.imported_flows.empty() || std::ranges::any_of(edit.omitted_settings, &OmittedSettings::has_services);
 }
 static void visit_fields(auto& codec, Is<ChangeRequest> auto& request) {
   bool reserved_flag = false;
@@ -61,6 +61,7 @@ static void visit_fields(auto& codec, Is<ChangeRequest> auto& request) {
     codec(edit->replaced_names, edit->tenants, edit->expected_hash, edit->former_flows);
     for (auto& omitted : edit->omitted_settings)
       codec(omitted.services_without_profile, omitted.services_without_timeout);
+    if (has_added_fields(!edit->imported_flows.empty())) codec(edit->imported_flows);
   }
 }
 static void visit_fields(auto& codec, Is<ChangeResult> auto& result) {

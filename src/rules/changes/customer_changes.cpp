@@ -58,17 +58,49 @@ NameHistories collect_histories(const Spec& spec, const ServerEdit& edit, const 
   return histories;
 }
 
-bool gains_port(const NameHistory& history) {
-  return std::ranges::any_of(history.new_servers, [&](const Server* server) {
-    const auto old_server = std::ranges::find(history.old_servers, server->address, &Server::address);
-    if (old_server == history.old_servers.end()) return true;
-    return std::ranges::any_of(server->policy->services, [&](const Service& service) {
-      return std::ranges::none_of((*old_server)->policy->services, [&](const Service& old_service) {
-        return old_service.transport == service.transport && old_service.ports.contains(service.ports.first) &&
-               old_service.ports.contains(service.ports.last);
-      });
-    });
-  });
+std::vector<ServerPorts> list_ports(std::span<const Server* const> servers) {
+  std::vector<ServerPorts> ports;
+  for (const Server* server : servers) {
+    for (const Service& service : server->policy->services)
+      ports.push_back({server->address, service.transport, service.ports.first, service.ports.last});
+  }
+  return ports;
+}
+
+std::vector<ServerPorts> list_gained_ports(const NameHistory& history) {
+  std::vector<ServerPorts> gained = list_ports(history.new_servers);
+  for (const ServerPorts& old : list_ports(history.old_servers)) {
+    for (const ServerPorts& range : std::exchange(gained, {})) {
+      if (range.address != old.address || range.transport != old.transport || range.last < old.first ||
+          old.last < range.first) {
+        gained.push_back(range);
+        continue;
+      }
+      if (range.first < old.first)
+        gained.push_back({range.address, range.transport, range.first, static_cast<uint16_t>(old.first - 1)});
+      if (old.last < range.last)
+        gained.push_back({range.address, range.transport, static_cast<uint16_t>(old.last + 1), range.last});
+    }
+  }
+  return gained;
+}
+
+/// Beyond Customer::later_assignments of this size, one record for all ports replaces them, and hides more sessions.
+constexpr size_t kLaterAssignmentCountMax = 32;
+
+void record_imported_flows(Customer& record, const Bytes& flows) {
+  if (record.later_assignments.size() < kLaterAssignmentCountMax) {
+    record.later_assignments.push_back({.former_flows = flows});
+  } else {
+    record.former_flows = make_full_flow_filter();
+  }
+}
+
+void add_once_shared_addresses(Spec& spec, const std::vector<Address>& sorted_addresses) {
+  if (sorted_addresses.empty() || (spec.customers.empty() && spec.tokens.empty())) return;
+  std::vector<Address> merged;
+  std::ranges::set_union(spec.once_shared_addresses, sorted_addresses, std::back_inserter(merged));
+  spec.once_shared_addresses = std::move(merged);
 }
 
 bool are_removed_by_name(const NameHistory& history, const ServerEditPlan& plan) {
@@ -161,6 +193,7 @@ void CustomerPlan::apply_to(Spec& spec) const {
   std::ranges::inplace_merge(listed, listed.begin() + old_count, {}, &Customer::server_name);
   std::erase_if(listed,
                 [](const Customer& customer) { return customer.tenant.empty() && customer.encoded_rules.empty(); });
+  drop_unused_shared_addresses(spec);
 }
 
 CustomerPlan plan_customer_changes(const Spec& spec, const ServerEdit& edit, const ServerEditPlan& plan,
@@ -191,14 +224,29 @@ CustomerPlan plan_customer_changes(const Spec& spec, const ServerEdit& edit, con
     result.tenant_change_count += has_new_tenant ? 1 : 0;
     Customer record = has_new_tenant ? Customer{name, std::move(tenant), now, version} : old_record;
     record.had_neighbours = has_had_neighbours(spec, old_record, history, plan);
-    const bool is_assigned = has_new_tenant || gains_port(history);
-    if (is_assigned) record.assignment_time = now;
-    if (is_assigned && !record.tenant.empty()) {
-      const auto flows = edit.former_flows.find(name);
-      record.former_flows = flows == edit.former_flows.end() ? make_full_flow_filter() : flows->second;
-      for (const Server* server : history.new_servers) result.assigned_servers.push_back(*server);
+    if (std::vector<ServerPorts> gained_ports = list_gained_ports(history); has_new_tenant || !gained_ports.empty()) {
+      Bytes former_flows;
+      if (!record.tenant.empty()) {
+        const auto flows = edit.former_flows.find(name);
+        former_flows = flows == edit.former_flows.end() ? make_full_flow_filter() : flows->second;
+        for (const Server* server : history.new_servers) result.assigned_servers.push_back(*server);
+      }
+      if (has_new_tenant || record.tenant.empty() || gained_ports == list_ports(history.new_servers) ||
+          record.later_assignments.size() >= kLaterAssignmentCountMax) {
+        record.assignment_time = now;
+        record.former_flows = std::move(former_flows);
+        record.later_assignments.clear();
+      } else {
+        record.later_assignments.push_back({std::move(gained_ports), now, std::move(former_flows)});
+      }
     }
     if (record != old_record) result.customers.push_back(std::move(record));
+  }
+  for (const auto& [name, flows] : edit.imported_flows) {
+    if (histories.contains(name))
+      throw Error("an edit cannot both change {} and import its sessions", quote_value(name));
+    if (const Customer* listed = find_customer(spec, name))
+      record_imported_flows(result.customers.emplace_back(*listed), flows);
   }
   // An empty or shifted column of an inventory changes tenants by mistake, and no rollback restores the rules.
   if (edit.replaced_names.empty() || is_large_share(cleared.get_count(), spec.customers.size()))
@@ -246,6 +294,7 @@ void keep_customers(const Spec& current, Spec& file, std::vector<std::string>& n
   }
   file.customers = current.customers;
   file.tokens = current.tokens;
+  file.once_shared_addresses = current.once_shared_addresses;
   if (current.customers.empty()) return;
   ItemCounter ignored;
   std::erase_if(file.servers, [&](const Server& server) {
@@ -261,7 +310,26 @@ void keep_customers(const Spec& current, Spec& file, std::vector<std::string>& n
   std::ranges::sort(file.servers, {}, &Server::get_key);
 }
 
+void record_once_shared_addresses(Spec& spec, const ServerEditPlan& plan) {
+  std::vector<Address> addresses;
+  for (const auto& [address, servers] : plan.servers_by_address) {
+    if (servers.size() < 2 && find_servers(spec, address).size() > 1) addresses.push_back(address);
+  }
+  add_once_shared_addresses(spec, addresses);
+}
+
+void drop_unused_shared_addresses(Spec& spec) {
+  if (spec.customers.empty() && spec.tokens.empty()) spec.once_shared_addresses.clear();
+}
+
 void record_removed_neighbours(const Spec& current, Spec& merged) {
+  std::vector<Address> addresses;
+  for (size_t index = 1; index < current.servers.size(); ++index) {
+    const Address& address = current.servers[index].address;
+    if (address != current.servers[index - 1].address || (!addresses.empty() && addresses.back() == address)) continue;
+    if (find_servers(merged, address).size() < 2) addresses.push_back(address);
+  }
+  add_once_shared_addresses(merged, addresses);
   for (const Server& server : select_customer_servers(current, merged.servers)) {
     if (!loses_neighbours(current, server, find_servers(merged, server.address).size())) continue;
     std::ranges::lower_bound(merged.customers, server.name, {}, &Customer::server_name)->had_neighbours = true;

@@ -31,7 +31,12 @@ CustomerPlan plan_customer_expiry(const Spec& spec, uint64_t version, int64_t no
 
 /// Gives `file` the customers, their servers and the tokens of `current`.
 void keep_customers(const Spec& current, Spec& file, std::vector<std::string>& notes);
-/// Sets Customer::had_neighbours for each server that shares its address in `current`, and not in `merged`.
+/// Adds the addresses that `plan` leaves with fewer than two servers to Spec::once_shared_addresses.
+void record_once_shared_addresses(Spec& spec, const ServerEditPlan& plan);
+/// Clears Spec::once_shared_addresses if `spec` has neither customers nor tokens.
+void drop_unused_shared_addresses(Spec& spec);
+/// Sets Customer::had_neighbours for each server that shares its address in `current`, and not in `merged`. Adds
+/// every such address to Spec::once_shared_addresses.
 void record_removed_neighbours(const Spec& current, Spec& merged);
 /// Throws an Error if a customer's servers differ in `merged`, as when the file gives their ports to another server.
 void require_same_customer_servers(const Spec& current, const Spec& merged);

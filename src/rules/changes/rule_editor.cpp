@@ -536,14 +536,17 @@ void RuleEditor::apply_operation(const ServerEdit& edit, Attempt& attempt) {
   append_texts(moves.notes, attempt.result.notes);
   attempt.record.kind = ChangeKind::kServers;
   append_texts(customer_plan.notes, attempt.result.notes);
-  attempt.record.summary = plan.servers_by_address.empty()
-                               ? "changed the tenant of " + summarize_customers(customer_plan)
-                               : summarize_plan(plan, needs_session_check(attempt.request.operation, spec_));
+  attempt.record.summary =
+      plan.servers_by_address.empty()
+          ? (edit.imported_flows.empty() ? "changed the tenant of " : "imported earlier sessions of ") +
+                summarize_customers(customer_plan)
+          : summarize_plan(plan, needs_session_check(attempt.request.operation, spec_));
   if (is_large_share(plan.replaced_servers.size(), spec_.servers.size())) log_.bulk_version = attempt.record.version;
   record_replaced_servers(spec_, plan, attempt.record.version, log_);
   record_edited_moves(spec_, moves.blocks, attempt.record.version, log_);
   record_edited_moves(spec_, moves.modes, attempt.record.version, log_);
   moves.apply_to(spec_);
+  record_once_shared_addresses(spec_, plan);
   apply_server_plan(spec_, std::move(plan));
   customer_plan.apply_to(spec_);
 }
@@ -712,6 +715,7 @@ void RuleEditor::apply_operation(const CreateToken& creation, Attempt& attempt) 
 
 void RuleEditor::apply_operation(const RevokeToken& revocation, Attempt& attempt) {
   if (std::erase_if(spec_.tokens, [&](const ApiToken& token) { return token.name == revocation.name; }) == 0) return;
+  drop_unused_shared_addresses(spec_);
   attempt.record.kind = ChangeKind::kOverride;
   attempt.record.summary = kTokenSummaryPrefix + revocation.name + " revoked";
 }

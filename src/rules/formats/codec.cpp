@@ -18,6 +18,10 @@ constexpr std::array<uint8_t, 4> kMagic{'S', 'W', 'R', 'S'};
 constexpr size_t kChecksumOffset = 8;
 constexpr size_t kVersionOffset = 16;
 constexpr size_t kContentOffset = 24;
+constexpr const char* kLaterAssignmentsField = "later_assignments";
+
+/// By Customer::server_name.
+using LaterAssignments = std::map<std::string, std::vector<LaterAssignment>>;
 
 uint64_t hash_bytes(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
@@ -26,6 +30,11 @@ void encode_added_fields(const Spec& spec, Encoder& encoder) {
   visit_added_fields(spec, [&](const FieldPath& path, const auto& value, const auto& implied_value) {
     if (path.first_format_version == 2 || value != implied_value) fields[path.format_name()] = encode_fields(value);
   });
+  LaterAssignments assignments;
+  for (const Customer& customer : spec.customers) {
+    if (!customer.later_assignments.empty()) assignments[customer.server_name] = customer.later_assignments;
+  }
+  if (!assignments.empty()) fields[kLaterAssignmentsField] = encode_fields(assignments);
   encoder(fields);
 }
 
@@ -39,6 +48,14 @@ void decode_added_fields(Decoder& decoder, Spec& spec) {
       value = implied_value;
     }
   });
+  if (const auto field = fields.extract(kLaterAssignmentsField)) {
+    auto assignments = decode_fields<LaterAssignments>(field.mapped());
+    for (Customer& customer : spec.customers) {
+      if (auto entry = assignments.extract(customer.server_name))
+        customer.later_assignments = std::move(entry.mapped());
+    }
+    if (!assignments.empty()) throw DecodeError("{} names a server that has no customer", kLaterAssignmentsField);
+  }
   if (!fields.empty()) {
     throw DecodeError("the rule set has the field {}, which this build does not know",
                       quote_value(fields.begin()->first));

@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "config/toml_reader.h"
 #include "rules/formats/field_codec.h"
@@ -128,6 +129,10 @@ Bytes parse_base64(std::string_view text) {
   return {decoded.begin(), decoded.end()};
 }
 
+std::vector<LaterAssignment> parse_later_assignments(std::string_view text) {
+  return decode_fields<std::vector<LaterAssignment>>(parse_base64(text));
+}
+
 }  // namespace
 
 Bytes encode_customer_rules(const std::vector<CustomerRule>& rules) {
@@ -197,6 +202,15 @@ std::string format_customer_tables(const Spec& spec) {
       append_key("rules", format_customer_rules(decode_customer_rules(customer.encoded_rules)).dump());
     append_key("former_flows", absl::Base64Escape(std::string(to_string_view(customer.former_flows))));
     if (customer.had_neighbours) text += "had_neighbours = true\n";
+    if (!customer.later_assignments.empty()) {
+      append_key("later_assignments",
+                 absl::Base64Escape(std::string(to_string_view(encode_fields(customer.later_assignments)))));
+    }
+  }
+  if (!spec.once_shared_addresses.empty()) {
+    text += "\n[[once_shared]]\naddresses = [\n";
+    for (const Address& address : spec.once_shared_addresses) text += fmt::format("  \"{}\",\n", to_string(address));
+    text += "]\n";
   }
   for (const ApiToken& token : spec.tokens) {
     text += "\n[[token]]\n";
@@ -228,8 +242,15 @@ void read_customer_tables(const TomlTable& root, Spec& spec) {
     if (const auto value = table.find("rules")) set_customer_rules(customer, value->parse_string_with(parse_rule_text));
     if (const auto value = table.find("former_flows")) customer.former_flows = value->parse_string_with(parse_base64);
     customer.had_neighbours = table.get_boolean("had_neighbours", false);
+    if (const auto value = table.find("later_assignments"))
+      customer.later_assignments = value->parse_string_with(parse_later_assignments);
     spec.customers.push_back(std::move(customer));
   }
+  std::set<Address> addresses;
+  for (const TomlTable& table : root.get_tables("once_shared")) {
+    for (const TomlValue& value : table.get_list("addresses")) addresses.insert(value.parse_string_with(parse_address));
+  }
+  spec.once_shared_addresses.assign(addresses.begin(), addresses.end());
   for (const TomlTable& table : root.get_tables("token")) spec.tokens.push_back(read_token(table));
   std::ranges::sort(spec.customers, {}, &Customer::server_name);
   std::ranges::sort(spec.tokens, {}, &ApiToken::name);

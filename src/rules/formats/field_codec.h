@@ -63,6 +63,11 @@ void visit_fields(auto& codec, Is<FeedSource> auto& source) {
 void visit_fields(auto& codec, Is<Feed> auto& feed) {
   codec(feed.source, feed.refresh_seconds, feed.max_change_percent);
 }
+void visit_fields(auto& codec, Is<ServerPorts> auto& ports) {
+  codec(ports.address, ports.transport, ports.first, ports.last);
+}
+void visit_fields(auto& codec, Is<LaterAssignment> auto& later) { codec(later.ports, later.time, later.former_flows); }
+// Customer::later_assignments is a separate added field.
 void visit_fields(auto& codec, Is<Customer> auto& customer) {
   codec(customer.server_name, customer.tenant, customer.assignment_time, customer.rules_version, customer.encoded_rules,
         customer.expiry_time, customer.former_flows, customer.had_neighbours);

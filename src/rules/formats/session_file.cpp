@@ -10,6 +10,7 @@ namespace seawall::rules {
 namespace {
 
 constexpr std::string_view kVersionPrefix = "# seawall sessions format ";
+constexpr std::string_view kExportTimePrefix = "# seawall sessions exported ";
 constexpr std::string_view kVersion = "1";
 constexpr auto kColumns = std::to_array<const char*>(
     {"protocol", "client", "client_port", "server", "server_port", "proof", "timeout_class"});
@@ -93,8 +94,10 @@ SessionEntry parse_row(const CsvRow& row, const Layout& layout) {
 
 }  // namespace
 
-std::string format_session_header() {
-  return fmt::format("{}{}\n{}\n", kVersionPrefix, kVersion, fmt::join(kColumns, ","));
+std::string format_session_header(std::optional<int64_t> export_time) {
+  const std::string time_line =
+      export_time ? fmt::format("{}{}\n", kExportTimePrefix, format_utc_time(*export_time)) : "";
+  return fmt::format("{}{}\n{}{}\n", kVersionPrefix, kVersion, time_line, fmt::join(kColumns, ","));
 }
 
 void append_session_row(const SessionEntry& entry, std::string& output) {
@@ -104,13 +107,14 @@ void append_session_row(const SessionEntry& entry, std::string& output) {
                  format_enum(entry.value.proof, kProofLevelNames), kTimeoutClassNames[entry.value.timeout_class].name);
 }
 
-void parse_session_file(std::istream& input, std::string_view source_name,
-                        const std::function<void(const SessionEntry&)>& consume) {
+std::optional<int64_t> parse_session_file(std::istream& input, std::string_view source_name,
+                                          const std::function<void(const SessionEntry&)>& consume) {
   std::string remainder;
   size_t line_number = 1;
   char delimiter = ',';
   std::optional<Layout> layout;
   bool is_end_missing = false;
+  std::optional<int64_t> export_time;
   while (!input.eof()) {
     const std::string text = normalize_text(read_lines(input, remainder, source_name), source_name);
     for (const CsvRow& row : line_number == 1 ? read_first_rows(text, source_name, delimiter)
@@ -119,6 +123,10 @@ void parse_session_file(std::istream& input, std::string_view source_name,
       try {
         if (row.cells[0].starts_with('#')) {
           check_version(row.cells[0]);
+          if (row.cells[0].starts_with(kExportTimePrefix)) {
+            const int64_t time = parse_utc_time(std::string_view(row.cells[0]).substr(kExportTimePrefix.size()));
+            export_time = std::min(time, export_time.value_or(time));
+          }
           if (row.cells[0].starts_with(kSessionFileBegin)) is_end_missing = true;
           if (row.cells[0].starts_with(kSessionFileEnd)) is_end_missing = false;
         } else if (!layout) {
@@ -138,6 +146,7 @@ void parse_session_file(std::istream& input, std::string_view source_name,
                 line_number - 1, kSessionFileEnd);
   }
   if (!layout) throw Error("{} has no header; it must start with \"{}\"", source_name, fmt::join(kColumns, ","));
+  return export_time;
 }
 
 }  // namespace seawall::rules

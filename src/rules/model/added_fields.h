@@ -86,6 +86,7 @@ void visit_added_fields(auto& spec, auto visit) {
   visit(FieldPath{"feeds", "", "", 3}, spec.feeds, std::map<std::string, Feed>{});
   visit(FieldPath{"customers", "", "", 4}, spec.customers, std::vector<Customer>{});
   visit(FieldPath{"tokens", "", "", 4}, spec.tokens, std::vector<ApiToken>{});
+  visit(FieldPath{"once_shared_addresses", "", "", 4}, spec.once_shared_addresses, std::vector<Address>{});
   visit(FieldPath{"modes"}, spec.modes, std::vector<ServerMode>{});
 }
 

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "rules/formats/syntax.h"
 #include "rules/model/customer_rule.h"
+#include "rules/model/flow_filter.h"
 
 namespace seawall::rules {
 namespace {
@@ -47,6 +48,29 @@ const Customer* find_customer(const Spec& spec, std::string_view server_name) {
 std::string_view get_tenant(const Spec& spec, std::string_view server_name) {
   const Customer* customer = find_customer(spec, server_name);
   return customer == nullptr ? std::string_view() : customer->tenant;
+}
+
+bool LaterAssignment::covers_flow(const SessionKey& key) const {
+  return ports.empty() || std::ranges::any_of(ports, [&](const ServerPorts& range) {
+           return range.address == key.server && range.transport == key.transport && range.first <= key.server_port &&
+                  key.server_port <= range.last;
+         });
+}
+
+bool is_former_flow(const Customer& customer, const SessionKey& key) {
+  const uint64_t flow_hash = hash_flow(key);
+  return may_contain_flow(customer.former_flows, flow_hash) ||
+         std::ranges::any_of(customer.later_assignments, [&](const LaterAssignment& later) {
+           return later.covers_flow(key) && may_contain_flow(later.former_flows, flow_hash);
+         });
+}
+
+int64_t get_assignment_time(const Customer& customer, const SessionKey& key) {
+  int64_t time = customer.assignment_time;
+  for (const LaterAssignment& later : customer.later_assignments) {
+    if (later.covers_flow(key)) time = std::max(time, later.time);
+  }
+  return time;
 }
 
 const ApiToken* find_token(const Spec& spec, std::string_view name) {
@@ -101,7 +125,10 @@ void validate_customers(const Spec& spec) {
     if (customer.server_name.empty()) throw Error("a customer has no server name");
     if (!customer.tenant.empty()) parse_name(customer.tenant);
     validate_time(customer.assignment_time);
+    for (const LaterAssignment& later : customer.later_assignments) validate_time(later.time);
   }
+  if (std::ranges::adjacent_find(spec.once_shared_addresses, std::greater_equal()) != spec.once_shared_addresses.end())
+    throw Error("once_shared_addresses are repeated or not in ascending order");
   std::ranges::for_each(spec.tokens, validate_token);
 }
 

@@ -10,16 +10,36 @@
 
 #include "base/bytes.h"
 #include "config/scope.h"
+#include "session/key.h"
 
 namespace seawall::rules {
 
 struct Spec;
 
+struct ServerPorts {
+  Address address;
+  Transport transport = Transport::kUdp;
+  uint16_t first = 0;
+  uint16_t last = 0;
+
+  bool operator==(const ServerPorts&) const = default;
+};
+
+/// Further sessions that may be another tenant's: those of ports that a server gained, or those of an earlier export.
+struct LaterAssignment {
+  std::vector<ServerPorts> ports;  ///< Empty for an import, which concerns all ports.
+  int64_t time = 0;                ///< As Customer::assignment_time. 0 for an import.
+  Bytes former_flows;
+
+  bool covers_flow(const SessionKey& key) const;
+  bool operator==(const LaterAssignment&) const = default;
+};
+
 /// The tenant and the customer rules of all listed servers with one name. It ends with the last of them.
 struct Customer {
   std::string server_name;
   std::string tenant;  ///< Empty if the server has only rules.
-  /// When the server got its tenant or last gained a port, in seconds since 1970. Earlier traffic of its ports may have
+  /// When the server got its tenant or its first port, in seconds since 1970. Earlier traffic of its ports may have
   /// been another tenant's.
   int64_t assignment_time = 0;
   uint64_t rules_version = 0;  ///< The version that last changed the rules or the tenant.
@@ -31,6 +51,7 @@ struct Customer {
   Bytes former_flows;
   /// The server has shared its address, so a closed port may have been another tenant's.
   bool had_neighbours = false;
+  std::vector<LaterAssignment> later_assignments;
 
   bool operator==(const Customer&) const = default;
 };
@@ -51,6 +72,10 @@ struct ApiToken {
 const Customer* find_customer(const Spec& spec, std::string_view server_name);
 /// Returns an empty text if the servers named `server_name` have no tenant.
 std::string_view get_tenant(const Spec& spec, std::string_view server_name);
+/// Returns true if a flow filter of `customer` that covers the port of `key` contains it.
+bool is_former_flow(const Customer& customer, const SessionKey& key);
+/// Returns when the tenant of `customer` got the port of `key`, in seconds since 1970.
+int64_t get_assignment_time(const Customer& customer, const SessionKey& key);
 const ApiToken* find_token(const Spec& spec, std::string_view name);
 
 void validate_token(const ApiToken& token);

@@ -22,7 +22,8 @@ void validate_feed(const Feed& feed) {
   if (source.urls.empty() && !uses_database) throw Error("a feed needs url, countries or asns");
   for (const std::string& url : source.urls) {
     if ((!url.starts_with("https://") && !url.starts_with("http://")) || !is_printable(url))
-      throw Error("url {} must start with https:// or http://; use files for a local list", quote_value(url));
+      throw Error("url {} must start with https:// or http://; use files for a local list",
+                  &url - source.urls.data() + 1);
   }
   for (const std::string& country : source.countries) {
     if (country.size() != 2 || !std::ranges::all_of(country, absl::ascii_isupper))

@@ -147,6 +147,9 @@ struct Spec {
   std::map<std::string, Feed> feeds;  ///< Each has the name of one of `lists`.
   std::vector<Customer> customers;    ///< In the order of their server names.
   std::vector<ApiToken> tokens;       ///< In the order of their names.
+  /// In ascending order, the addresses that several servers have shared. A closed port of one may have been another
+  /// tenant's. Empty without customers and tokens, so that earlier releases can read such a set.
+  std::vector<Address> once_shared_addresses;
 
   bool operator==(const Spec&) const = default;
 };

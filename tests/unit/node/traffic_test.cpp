@@ -169,6 +169,15 @@ TEST_F(TrafficRecorderTest, GivesAServerNoPacketToThePortOfARemovedNeighbour) {
   EXPECT_EQ(get_row("alone").volume.forwarded_packets, counts[0]);
 }
 
+TEST_F(TrafficRecorderTest, GivesAServerNoPacketToAClosedPortOfAOnceSharedAddress) {
+  rules::Spec spec = rules_->get_spec();
+  spec.once_shared_addresses = {std::ranges::find(spec.servers, "alone", &rules::Server::name)->address};
+  rules_ = std::make_shared<rules::RuleSet>(spec);
+  run_traffic(0, {});
+  const auto counts = run_traffic(20, {{100, 6}, {300, 6, 27016}});
+  EXPECT_EQ(get_row("alone").volume.forwarded_packets, counts[0]);
+}
+
 // A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
 TEST_F(TrafficRecorderTest, GivesAServerWithoutATenantNoPacketToThePortOfARemovedNeighbour) {
   rules_ = std::make_shared<rules::RuleSet>(

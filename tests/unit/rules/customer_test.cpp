@@ -90,6 +90,42 @@ TEST_F(CustomerTest, AssignmentRecordsTheFormerFlowsOrElseAllFlows) {
   EXPECT_EQ(parse_rules(format_rules(get_spec()), "backup").customers, get_spec().customers);
 }
 
+TEST_F(CustomerTest, AddedPortKeepsTheAssignmentOfTheOthers) {
+  const auto make_key = [&](uint16_t port) {
+    return SessionKey{parse_address("203.0.113.1"), make_server(3, "udp/1", "c").address, 5, port, Transport::kUdp};
+  };
+  ServerEdit first{.added_servers = {make_server(3, "udp/1000", "c")}, .former_flows = {{"c", {}}}};
+  set_tenant(first, "c", "acme");
+  ASSERT_EQ(apply_operation(first).error, "");
+  now += 100;
+  ASSERT_EQ(put_named("c", std::nullopt, 3, "udp/999-1001").error, "");  // Without a scan, every flow counts.
+  for (const uint16_t port : {999, 1000, 1001}) {
+    const Customer& customer = *find_customer(get_spec(), "c");
+    EXPECT_EQ(is_former_flow(customer, make_key(port)), port != 1000) << port;
+    EXPECT_EQ(get_assignment_time(customer, make_key(port)), port == 1000 ? now - 100 : now) << port;
+  }
+  EXPECT_EQ(parse_rules(format_rules(get_spec()), "backup").customers, get_spec().customers);
+  EXPECT_EQ(decode(encode(get_spec())).customers, get_spec().customers);
+
+  const Bytes filter = make_flow_filter(std::array{hash_flow(make_key(1000))});
+  ASSERT_EQ(apply_operation(ServerEdit{.imported_flows = {{"c", filter}}}).error, "");
+  EXPECT_TRUE(is_former_flow(*find_customer(get_spec(), "c"), make_key(1000)));
+  ASSERT_EQ(put_named("c", "next", 3, "udp/999-1001").error, "");
+  EXPECT_TRUE(find_customer(get_spec(), "c")->later_assignments.empty());
+}
+
+TEST_F(CustomerTest, OnceSharedAddressOutlivesItsServersUntilTheLastCustomerEnds) {
+  const std::vector expected{get_spec().servers.front().address};
+  ASSERT_EQ(put_named("c", "acme", 3, "udp/1000").error, "");
+  ASSERT_EQ(apply_operation(ServerEdit{.replaced_names = {"a", "b"}}, /*is_confirmed=*/true).error, "");
+  EXPECT_EQ(get_spec().once_shared_addresses, expected);
+  ASSERT_EQ(apply_operation(Push{encode(make_spec(30))}, /*is_confirmed=*/true).error, "");
+  EXPECT_EQ(parse_rules(format_rules(get_spec()), "backup").once_shared_addresses, expected);
+  EXPECT_EQ(decode(encode(get_spec())).once_shared_addresses, expected);
+  ASSERT_EQ(apply_operation(ServerEdit{.replaced_names = {"c"}}, /*is_confirmed=*/true).error, "");
+  EXPECT_EQ(find_unreadable_feature(get_spec(), 3), std::nullopt);
+}
+
 TEST_F(CustomerTest, RemovedNeighbourIsRecordedUntilTheServerLeavesTheAddress) {
   const auto had_neighbours = [&] { return find_customer(get_spec(), "a")->had_neighbours; };
   ASSERT_EQ(apply_operation(ServerEdit{.replaced_names = {"b"}}, /*is_confirmed=*/true).error, "");
