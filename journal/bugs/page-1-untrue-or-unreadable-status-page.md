@@ -10,5 +10,8 @@
 | page-4, page-5 | The layout followed the screen's width, not the content's | A table whose columns do not fit becomes cards, and an address never wraps | `test_every_column_and_address_fits_at_every_width` |
 | page-6 | A refresh cleared the selection | Not reproduced on this code | As page-3 |
 
-**Still open.** An attack on a server that is put into the mode `bypass` is recorded as ended. For a few seconds after a fault, the page combines
+An attack on a server that was put into the mode `bypass` was also recorded as ended, because the detector took the missing samples for silence. It now reads the target's mode, and keeps the event
+active with `is_bypassed` (`AttackOnABypassedServerEndsOnlyAfterItIsMeasuredAgain`). Such an event occupies one of the 128 active ones until the mode changes.
+
+**Still open.** For a few seconds after a fault, the page combines
 statuses from before and after it.

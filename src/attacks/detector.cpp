@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/address.h"
+#include "rules/changes/overrides.h"
 
 namespace seawall::attacks {
 namespace {
@@ -48,6 +49,13 @@ bool has_new_owner(const Event& event, const Measurement& measurement) {
          (service->second.server_name != event.server_name || service->second.tenant != event.tenant);
 }
 
+bool is_target_bypassed(const Event& event, const rules::Spec* spec) {
+  if (spec == nullptr) return false;
+  const Prefix target = event.parse_target_prefix();
+  return (event.is_on_prefix() ? find_prefix_mode(*spec, target) : find_mode(*spec, target.address)) ==
+         rules::Mode::kBypass;
+}
+
 void extend_series(Event& event, const Traffic& rates, const Measurement& measurement) {
   const auto to_amount = [&](double rate) -> uint64_t {
     return std::llround(std::max(rate, 0.0) * measurement.seconds);
@@ -78,11 +86,14 @@ std::vector<Event> AttackDetector::add_measurement(const Measurement& measuremen
     const double wall_seconds = static_cast<double>(measurement.time - event.last_seen_time) / 1000;
     const double earlier_seconds =
         std::clamp(wall_seconds - measurement.seconds, counted_seconds, counted_seconds + measurement.gap_seconds_max);
-    const double quiet_seconds = quiet_seconds_[event.id] = earlier_seconds + measurement.seconds;
+    const bool is_bypassed = is_target_bypassed(event, measurement.spec);  // Its silence is no evidence.
+    const double quiet_seconds = quiet_seconds_[event.id] =
+        is_bypassed ? counted_seconds : earlier_seconds + measurement.seconds;
     // Two trackers that were cut off from each other may both have started an event. The older one continues.
-    const bool has_ended =
-        earlier_seconds >= kQuietSeconds || active_events_.contains(event.target) || has_new_owner(event, measurement);
+    const bool has_ended = (!is_bypassed && earlier_seconds >= kQuietSeconds) ||
+                           active_events_.contains(event.target) || has_new_owner(event, measurement);
     record_silence(event, has_ended || quiet_seconds >= kQuietSeconds);
+    event.is_bypassed = is_bypassed && event.is_active();
     active_events_.emplace(has_ended ? event.id : event.target, event);
   }
 
@@ -99,7 +110,7 @@ std::vector<Event> AttackDetector::add_measurement(const Measurement& measuremen
   for (const auto& [prefix, services] : attacked_services) examine_prefix(prefix, services, measurement);
 
   for (auto& [target, event] : std::exchange(active_events_, {})) {
-    if (event.is_active() && event.packets_per_second == 0) extend_series(event, {}, measurement);
+    if (event.is_active() && !event.is_bypassed && event.packets_per_second == 0) extend_series(event, {}, measurement);
     if (event.revision == 1 || !event.is_active()) transitions.push_back(event);
     log_.merge_event(std::move(event));
   }
@@ -160,6 +171,7 @@ void AttackDetector::record_attack(const std::string& target, const ServiceTraff
   const Traffic& rates = current.traffic;
   quiet_seconds_[event.id] = 0;
   event.stage = Stage::kStarted;
+  event.is_bypassed = false;
   event.last_seen_time = std::max(event.last_seen_time, measurement.time);
   event.packets_per_second = rates.packets;
   event.bits_per_second = 8 * rates.bytes;

@@ -4,6 +4,10 @@
 
 #include "attacks/event_log.h"
 
+namespace seawall::rules {
+struct Spec;
+}
+
 namespace seawall::attacks {
 
 /// What the whole site saw in about a second.
@@ -17,6 +21,7 @@ struct Measurement {
   double gap_seconds_max = 0;
   /// Sessions that began with strong proof in that time or gained it, by target.
   Breakdown strong_session_counts;
+  const rules::Spec* spec = nullptr;  ///< The running rule set, for its modes. May be null.
 };
 
 /// The address of an attacked service, or a prefix whose attack is too thinly spread to name its addresses.

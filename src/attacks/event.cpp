@@ -65,6 +65,7 @@ void to_json(json& encoded, const Event& event) {
   visit_fields(event, [&](const char* name, const auto& value) { encoded[name] = value; });
   if (event.strong_session_count) encoded["strong_session_count"] = *event.strong_session_count;
   if (!event.tenant.empty()) encoded["tenant"] = event.tenant;
+  if (event.is_bypassed) encoded["is_bypassed"] = true;
   if (!event.series.points.empty()) encoded["series"] = event.series;
 }
 
@@ -83,6 +84,7 @@ void from_json(const json& encoded, Event& event) {
   if (encoded.contains("strong_session_count"))
     event.strong_session_count = encoded["strong_session_count"].get<double>();
   event.tenant = encoded.value("tenant", "");
+  event.is_bypassed = encoded.value("is_bypassed", false);
   event.series = encoded.value("series", EventSeries{});
   // The id becomes a file name.
   if (event.id.empty() || event.id.find_first_not_of("0123456789abcdef-") != std::string::npos) {
@@ -117,6 +119,7 @@ json describe_event(const Event& event) {
                    {"server_name", event.server_name},
                    {"tenant", event.tenant.empty() ? json() : json(event.tenant)},
                    {"is_active", event.is_active()},
+                   {"is_bypassed", event.is_bypassed},
                    {"start", format_time(kTimeFormat, event.start_time)},
                    {"end", event.is_active() ? json() : json(format_time(kTimeFormat, event.last_seen_time))},
                    {"duration_seconds", (event.last_seen_time - event.start_time + 500) / 1000},

@@ -36,8 +36,9 @@ struct Event {
   /// Those among them whose proof a blind attacker cannot forge. Events of builds before 0.2.0 lack it.
   std::optional<double> strong_session_count;
   Traffic totals;
-  std::string tenant;  ///< Of the server during the attack. Only that tenant's tokens see the event.
-  EventSeries series;  ///< Empty in events of builds before 0.2.0.
+  std::string tenant;        ///< Of the server during the attack. Only that tenant's tokens see the event.
+  EventSeries series;        ///< Empty in events of builds before 0.2.0.
+  bool is_bypassed = false;  ///< The target has the mode `bypass`, so the event is active and not measured.
 
   bool is_active() const { return stage == Stage::kStarted; }
   bool is_on_prefix() const { return target == prefix; }

@@ -40,7 +40,8 @@ std::string format_list(const json& attacks) {
   std::vector<TextRow> rows{
       {"ID", "STATE", "DURATION", "TARGET", "VECTOR", "PEAK PPS", "PEAK BIT/S", "STOPPED", "TOP SOURCE", "SERVER"}};
   for (const json& attack : attacks) {
-    rows.push_back({attack.at("id"), attack.at("is_active") ? "active" : "ended", format_elapsed_time(attack),
+    const char* state = attack.at("is_active") ? "active" : "ended";
+    rows.push_back({attack.at("id"), attack.at("is_bypassed") ? "not measured" : state, format_elapsed_time(attack),
                     attack.at("target"), format_top_row(attack, "vectors"),
                     format_quantity(attack.at("peak_packets_per_second")),
                     format_quantity(attack.at("peak_bits_per_second")),

@@ -14,6 +14,7 @@
 #include "node/attacks/attack_store.h"
 #include "node/attacks/attack_webhook.h"
 #include "node/upstream/controller.h"
+#include "rules/lookup/rule_set.h"
 
 namespace seawall {
 namespace {
@@ -39,7 +40,8 @@ void append_attack_gauges(std::vector<Event> events, std::vector<NamedValue>& va
   std::ranges::sort(events, std::greater<>(), &Event::packets_per_second);
   std::set<std::string> targets;
   for (const Event& event : events) {
-    if (targets.size() == kLabelledTargetCountMax || !targets.insert(event.target).second) continue;
+    if (event.is_bypassed || targets.size() == kLabelledTargetCountMax || !targets.insert(event.target).second)
+      continue;
     const auto append_gauge = [&](const char* name, const char* help, double value) {
       values.push_back({name, help, static_cast<uint64_t>(value), "target", event.target, true});
     };
@@ -183,6 +185,8 @@ class AttackMonitor::Implementation {
     if (!is_collector) return;
     const upstream::Observation observation = pending_observation.get();
     measurement.report.add_report(observation.undiverted_traffic);
+    const auto rule_set = context_.get_rules();
+    measurement.spec = rule_set == nullptr ? nullptr : &rule_set->get_spec();
     for (const Event& event : detector_.add_measurement(measurement)) {
       spdlog::default_logger()
           ->clone(event.is_active() ? "attack_started" : "attack_ended")

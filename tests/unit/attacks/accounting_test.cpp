@@ -64,6 +64,7 @@ class AccountingTest : public testing::Test {
         EXPECT_LT(report.dump().size(), 100'000);
         measurement.report.add_report(report);
       }
+      measurement.spec = &spec_;
       detector_.add_measurement(measurement);
     }
   }
@@ -80,6 +81,7 @@ class AccountingTest : public testing::Test {
   }
 
   rules::RuleSet rules_{rules::parse_rules(kRules, "rules.toml")};
+  rules::Spec spec_ = rules_.get_spec();
   std::optional<Breakdown> session_counts_ = Breakdown();
   EventLog log_;
 
@@ -115,6 +117,20 @@ TEST_F(AccountingTest, SeriesOfALongAttackIsBoundedAndKeepsItsTotalsAndPauses) {
   EXPECT_EQ(description["totals"]["forwarded_packets"], event.totals.packets - event.totals.stopped_packets);
   EXPECT_EQ(event.series.points[38], (SeriesPoint{event.start_time + 152'000, 4000}));
   EXPECT_EQ(event.series.points[50].volume, (Volume{.dropped_packets = 8000, .dropped_bytes = 28 * 8000}));
+}
+
+TEST_F(AccountingTest, AttackOnABypassedServerEndsOnlyAfterItIsMeasuredAgain) {
+  run_traffic(3, {{1000}});
+  spec_.modes = {{Address::from_ipv4(kServer), rules::Mode::kBypass}};
+  run_traffic(40, {{1000, Reason::kBypassMode}});
+  ASSERT_EQ(get_active_events().size(), 1);
+  EXPECT_EQ(describe_event(nlohmann::json(get_active_events().begin()->second))["is_bypassed"], true);
+  spec_.modes.clear();
+  run_traffic(14, {});
+  ASSERT_EQ(get_active_events().size(), 1);
+  EXPECT_FALSE(get_active_events().begin()->second.is_bypassed);
+  run_traffic(1, {});
+  EXPECT_THAT(get_active_events(), ElementsAre());
 }
 
 TEST_F(AccountingTest, RecordsNoAttackWhileAFilterHasNoRuleSet) {

@@ -176,12 +176,12 @@ function renderAttacks(attacks, activeCount, filters) {
   const isMeasured = !summary.startsWith("Not measured");
   const formatLarge = (value) => value.toLocaleString("en-US", {maximumSignificantDigits: 3});
   const formatShare = (part, whole) => whole > 0 ? `${(100 * part / whole).toFixed(1)}%` : null;
-  const ifCurrent = (getText) => (attack) => attack.is_active && isMeasured ? getText(attack) : null;
+  const ifCurrent = (getText) => (attack) => attack.is_active && isMeasured && !attack.is_bypassed ? getText(attack) : null;
   const formatJoins = ({new_sessions: total, strong_sessions: strong}) =>
       strong === undefined ? formatCount(total) : `${formatCount(strong)} strong, ${formatCount(total - strong)} weak`;
   renderTable("attacks", [
     ["Target", (attack) => [createElement("span", attack.target, "address"), ` ${attack.server_name}`], "text"],
-    ["State", (attack) => attack.is_active ? (isMeasured ? "active" : "not measured") : "ended",
+    ["State", (attack) => attack.is_active ? (isMeasured && !attack.is_bypassed ? "active" : "not measured") : "ended",
      (attack) => attack.is_active ? "active" : ""],
     ["Packets/s", ifCurrent((attack) => formatLarge(attack.packets_per_second)), "number"],
     ["Stopped now", ifCurrent((attack) => formatShare(attack.stopped_per_second, attack.packets_per_second)), "number"],
