@@ -1,9 +1,13 @@
 """Lists that the cluster fetches: from a URL, and by country from a database."""
 
+import contextlib
+import http.client
 import json
 import os
+import re
 import signal
 import threading
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -131,6 +135,36 @@ def test_rollback_undoes_the_last_push_after_100_updates(cluster, feed):
     cluster.run("rules", "rollback")
     assert "mistake" not in cluster.run("rules", "show").stdout
     assert get_feed_state(cluster)["prefix_count"] == 200
+
+
+def test_only_a_backup_shows_the_api_key_and_a_shown_set_can_be_pushed(cluster, feed, tmp_path):
+    def fetch_with_token(path: str) -> tuple[int, bytes]:
+        address = tomllib.loads((cluster.directory / "cluster.toml").read_text())["node"][0]["admin_address"]
+        with contextlib.closing(http.client.HTTPConnection(address, timeout=60)) as connection:
+            connection.request("GET", path, headers={"Authorization": f"Bearer {token}"})
+            response = connection.getresponse()
+            return response.status, response.read()
+
+    def push_shown_set(text: str, version: int) -> None:
+        (tmp_path / "shown.toml").write_text(text.replace("version = 2\n", f"version = {version}\n", 1))
+        cluster.run("rules", "push", tmp_path / "shown.toml", "--confirm")
+        assert feed.url in cluster.run("rules", "show", "--with-feed-urls").stdout
+
+    push_feed(cluster, f'url = "{feed.url}"')
+    shown = cluster.run("rules", "show").stdout
+    for command in (["show"], ["show", "--json"], ["diff", 1, 2], ["diff"], ["history", "--all"], ["lists", "--json"]):
+        assert "secret-key" not in cluster.run("rules", *command).stdout, command
+    token = cluster.run("tokens", "create", "reader", "--scope", "rules:read").stdout.strip()
+    for query in ("", "?format=binary", "?version=2"):
+        status, body = fetch_with_token(f"/v1/rules{query}")
+        assert status == 200 and b"REDACTED" in body and b"secret-key" not in body, query
+    assert fetch_with_token("/v1/rules?with_feed_urls=1")[0] == 403
+
+    push_shown_set(shown.replace("max_change_percent = 50", "max_change_percent = 60"), 10)
+    push_feed(cluster, f'url = "{feed.url}-2"', 11)
+    push_shown_set(shown, 12)  # Only the history has its URL.
+    (tmp_path / "shown.toml").write_text(re.sub("REDACTED-[0-9a-f]+", "REDACTED-" + "0" * 16, shown))
+    assert "redacted" in cluster.run("rules", "push", tmp_path / "shown.toml", expected_exit_code=1).stderr
 
 
 def test_a_push_is_refused_if_its_feed_cannot_be_fetched(cluster, feed):

@@ -7,6 +7,7 @@
 #include "config/bootstrap_permit.h"
 #include "io/disk/disk_file_system.h"
 #include "node/replica/rule_batch_editor.h"
+#include "rules/changes/feed_redaction.h"
 #include "rules/formats/formatter.h"
 #include "rules/formats/parser.h"
 #include "storage/rule_store.h"
@@ -70,6 +71,11 @@ void run_restore(const RestoreOptions& options) {
     spec.tokens.clear();
     if (spec.customers.empty()) spec.once_shared_addresses.clear();
     rule_text = rules::format_rules(spec);
+  }
+  if (rules::has_redacted_urls(spec)) {
+    fmt::print(stderr,
+               "warning: {} has redacted feed URLs, so those lists are not updated until you push the full ones\n",
+               backup.get_rules_path().string());
   }
   load_secrets(backup);  // Only for its errors.
 

@@ -96,8 +96,9 @@ rules::Spec RulesClient::fetch_spec(uint64_t version) {
   return rules::decode(to_byte_view(fetch_rules(version, "binary")));
 }
 
-std::string RulesClient::fetch_rules(std::optional<uint64_t> version, const char* format) {
+std::string RulesClient::fetch_rules(std::optional<uint64_t> version, const char* format, bool has_full_urls) {
   AdminRequest request{.path = "/v1/rules", .query = {{"format", format}}, .timeout = kChangeTimeout};
+  if (has_full_urls) request.query["with_feed_urls"] = "1";
   if (version) request.query["version"] = std::to_string(*version);
   try {
     return select_node().send_request(request);

@@ -45,7 +45,7 @@ class RulesClient {
   rules::Spec fetch_running_spec();
   rules::Spec fetch_spec(uint64_t version);
   /// Returns a version, by default the active one, as `format`. Only "toml" has the origins of its items.
-  std::string fetch_rules(std::optional<uint64_t> version, const char* format);
+  std::string fetch_rules(std::optional<uint64_t> version, const char* format, bool has_full_urls = false);
   /// A node's history lacks the versions that were replaced while it was down, so this asks all nodes.
   RuleHistory fetch_history() const;
 

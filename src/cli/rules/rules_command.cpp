@@ -9,6 +9,7 @@
 #include "cli/rules/rules_change.h"
 #include "cli/rules/rules_commands.h"
 #include "cli/rules/rules_report.h"
+#include "rules/changes/feed_redaction.h"
 #include "rules/formats/codec.h"
 #include "rules/formats/formatter.h"
 #include "rules/formats/parser.h"
@@ -53,9 +54,13 @@ void add_show_command(CLI::App& group) {
   CLI::App& command = *group.add_subcommand("show", "Print the active rule set, or an earlier one, as a rule file");
   const auto options = add_common_options(command, true);
   const auto version = add_argument<std::optional<uint64_t>>(command, "VERSION", "A version from the history", false);
+  const CLI::Option* with_feed_urls =
+      command.add_flag("--with-feed-urls")->description("Print the feeds' full URLs with any API key, for a backup");
   command.callback([=] {
     RulesClient client(*options);
-    const std::string text = client.fetch_rules(*version, "toml");
+    std::string text = client.fetch_rules(*version, "toml");
+    if (with_feed_urls->as<bool>() && text.find(rules::kRedactionMarker) != std::string::npos)
+      text = client.fetch_rules(*version, "toml", /*has_full_urls=*/true);
     if (options->print_json) {
       json summary = summarize_spec(rules::parse_rules(text, "the node's reply"));
       summary["toml"] = text;

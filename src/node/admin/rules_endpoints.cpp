@@ -17,11 +17,13 @@
 #include "node/admin/token_endpoints.h"
 #include "node/feeds/feed_fetcher.h"
 #include "node/replica/rule_batch_editor.h"
+#include "rules/changes/feed_redaction.h"
 #include "rules/formats/codec.h"
 #include "rules/formats/parser.h"
 #include "rules/formats/rules_json.h"
 #include "rules/formats/server_edit_json.h"
 #include "rules/formats/syntax.h"
+#include "storage/rule_store.h"
 
 namespace seawall {
 namespace {
@@ -62,15 +64,26 @@ uint64_t read_request_id(const HttpRequest& request) {
   return rules::derive_request_id(key + "\n" + request.body);
 }
 
+/// `file` may derive from `rules show` of any version in the history.
+void resolve_feed_urls(AdminApi& api, rules::Spec& file) {
+  if (const auto active = api.get_context().get_rules()) rules::resolve_redacted_urls(active->get_spec(), file);
+  if (!rules::has_redacted_urls(file)) return;
+  for (const replication::RuleSet& listed : api.get_rule_store().list_history()) {
+    if (const auto stored = api.get_rule_store().find_in_history(listed.id.version))
+      rules::resolve_redacted_urls(rules::decode(*stored->content), file);
+    if (!rules::has_redacted_urls(file)) return;
+  }
+}
+
 /// The body is an encoded rule set or self-contained TOML.
-Operation read_push(AdminApi& /*api*/, const HttpRequest& request, json& /*reply*/) {
+Operation read_push(AdminApi& api, const HttpRequest& request, json& /*reply*/) {
   const ByteView body = to_byte_view(request.body);
   if (!rules::is_encoded(body) && body.size() > kTomlBodyBytesMax) {
     throw HttpError(kHttpContentTooLarge,
                     fmt::format("a TOML body is limited to {} MiB; use `seawall rules push`", kTomlBodyBytesMax >> 20));
   }
-  const rules::Spec spec =
-      rules::is_encoded(body) ? rules::decode(body) : rules::parse_rules(request.body, "request body");
+  rules::Spec spec = rules::is_encoded(body) ? rules::decode(body) : rules::parse_rules(request.body, "request body");
+  resolve_feed_urls(api, spec);
   rules::Push push{rules::encode(spec), read_server_choice(request)};
   push.has_unknown_origins = spec.replaced_items.is_incomplete || request.get_integer("incomplete", 0) != 0;
   push.unrecorded_version =

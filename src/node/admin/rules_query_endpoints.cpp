@@ -11,6 +11,7 @@
 #include "node/admin/rules_endpoints.h"
 #include "node/replica/rule_batch_editor.h"
 #include "replication/model/timing.h"
+#include "rules/changes/feed_redaction.h"
 #include "rules/changes/overrides.h"
 #include "rules/changes/server_edit.h"
 #include "rules/formats/codec.h"
@@ -35,20 +36,26 @@ std::optional<replication::RuleSet> find_rule_version(AdminApi& api, std::option
 }
 
 void send_rules(AdminApi& api, const HttpRequest& request, HttpResponse& response) {
-  request.refuse_unknown_parameters({"version", "format", "local"});
+  request.refuse_unknown_parameters({"version", "format", "local", "with_feed_urls"});
+  const bool has_full_urls = request.get_integer("with_feed_urls", 0) != 0;
+  const bool is_admin = request.principal.has_scope(Scope::kAdmin);
+  if (has_full_urls && !is_admin) throw HttpError(kHttpForbidden, "with_feed_urls needs a token with the scope admin");
   constexpr std::array<EnumName<bool>, 2> kIsBinaryNames{{{"toml", false}, {"binary", true}}};
   const bool is_binary = parse_enum(request.find_parameter("format").value_or("toml"), kIsBinaryNames);
   const std::optional<uint64_t> version = find_integer_parameter(request, "version");
   if (!version && request.get_integer("local", 0) == 0) wait_for_current_rules(api);
   const replication::RuleSet rule_set = load_rule_version(api, version);
-  if (is_binary) {
-    response.send(200, "application/octet-stream", to_string_view(*rule_set.content));
-  } else {
-    request.memory->reserve_bytes(estimate_rule_set_bytes(api));
-    const std::string text = rules::format_rules(open_rule_editor(rule_set).get_spec());
-    request.memory->release();  // A client that stops reading must delay no other request.
-    response.send(200, "application/toml", text);
-  }
+  const char* content_type = is_binary ? "application/octet-stream" : "application/toml";
+  // The commands of every release read the stored form.
+  if (is_binary && is_admin) return response.send(200, content_type, to_string_view(*rule_set.content));
+  request.memory->reserve_bytes(estimate_rule_set_bytes(api));
+  const std::string body = [&] {
+    rules::Spec spec = open_rule_editor(rule_set).get_spec();
+    if (!has_full_urls) rules::redact_feed_urls(spec);
+    return is_binary ? std::string(to_string_view(rules::encode(spec))) : rules::format_rules(spec);
+  }();
+  request.memory->release();  // A client that stops reading must delay no other request.
+  response.send(200, content_type, body);
 }
 
 void send_history(AdminApi& api, const HttpRequest& request, HttpResponse& response) {

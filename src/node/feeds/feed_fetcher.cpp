@@ -3,6 +3,7 @@
 #include "io/http/http_message.h"
 #include "node/feeds/geo_database.h"
 #include "rules/changes/feed_changes.h"
+#include "rules/changes/feed_redaction.h"
 #include "rules/formats/codec.h"
 #include "rules/formats/prefix_list.h"
 
@@ -13,6 +14,8 @@ constexpr const char* kDefaultCountryDatabase = "/var/lib/GeoIP/GeoLite2-Country
 constexpr const char* kDefaultAsnDatabase = "/var/lib/GeoIP/GeoLite2-ASN.mmdb";
 
 std::vector<Prefix> download_prefixes(const std::string& url, const FetchOptions& options) {
+  if (rules::is_redacted_url(url))
+    throw Error("it is redacted; push the full URL, which `seawall rules show --with-feed-urls` prints at its source");
   std::string body;
   HttpCall call{
       .url = url, .idle_timeout = options.timeout, .total_timeout = options.timeout, .stop_token = options.stop_token};

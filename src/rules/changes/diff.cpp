@@ -6,6 +6,7 @@
 
 #include <utility>
 
+#include "rules/changes/feed_redaction.h"
 #include "rules/formats/formatter.h"
 
 namespace seawall::rules {
@@ -79,6 +80,7 @@ std::vector<Section> format_candidate_sections(const Spec& spec, const Spec& oth
     }
   }
   reduced.feeds = spec.feeds;
+  redact_feed_urls(reduced);
   std::vector<Section> sections = format_sections(reduced);
   for (const Server& server : spec.servers) {
     const std::span<const Server> counterparts = find_servers(other, server.address);
