@@ -49,10 +49,14 @@ bool CatchUpGate::names_other_ready_filter(NodeId node) const {
 }
 
 /// A reply that queues behind the stream names only batches that have arrived before it, so no target shows the lag.
+/// A peer that has always answered in time may share this node's slow link, unless it is current.
 void CatchUpGate::update_input_lateness(NodeId source, const Summary& summary) {
   const Version last_insert = summary.last_insert.value_or(Version{});
   const bool has_new_insert = std::exchange(last_inserts_[source], last_insert) < last_insert;
+  const bool was_late = late_peers_.test(source);
+  late_peers_.set(source, !peers_.is_answering(source));
   if (peers_.is_answering(source)) {
+    if (!was_late && !summary.is_current) return;
     late_since_ = Instant::max();
     is_input_late_ = false;
   } else if (has_new_insert && names_other_ready_filter(source)) {

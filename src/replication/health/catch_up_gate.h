@@ -78,6 +78,7 @@ class CatchUpGate {
   /// When this node last reached a target of each peer.
   std::map<NodeId, Instant> reached_times_;
   std::map<NodeId, Version> last_inserts_;  ///< Of each peer's last reply.
+  NodeSet late_peers_;                      ///< By their last replies.
   /// The first reply since the last timely one that named both a new session and another ready filter.
   Instant late_since_ = Instant::max();
   /// Such late replies have spanned kResponseTimeout. The node then counts as behind until a reply is timely.

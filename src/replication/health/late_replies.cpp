@@ -6,9 +6,14 @@
 namespace seawall::replication {
 
 /// A voter that has stalled names no filter until it has read their polls, so a late removal must last kPeerTimeout.
+/// One that is not current may share this node's slow link, and miss the other filters' polls for that reason.
 void LateReplies::record_reply(NodeId source) {
   if (!peers_.is_voter(source)) return;
   const Peer& peer = peers_.get_peer(source);
+  if (!peer.summary.is_current) {
+    voter_reports_.erase(source);
+    return;
+  }
   const NodeSet used_filters = peer.site.used_filters.value_or(NodeSet());
   VoterReport& report = voter_reports_[source];
   const NodeSet changed_filters = std::exchange(report.used_filters, used_filters) ^ used_filters;
@@ -99,8 +104,10 @@ NodeSet LateReplies::find_named_filters() const {
 }
 
 NodeSet LateReplies::find_used_filters() const {
-  const auto is_answering = [this](NodeId voter) { return peers_.is_answering(voter); };
-  return is_confirmed_ && std::ranges::none_of(peers_.get_voters(), is_answering) ? find_named_filters() : NodeSet();
+  const auto is_timely = [this](NodeId voter) {
+    return peers_.is_answering(voter) && peers_.get_peer(voter).summary.is_current;
+  };
+  return is_confirmed_ && std::ranges::none_of(peers_.get_voters(), is_timely) ? find_named_filters() : NodeSet();
 }
 
 }  // namespace seawall::replication

@@ -31,7 +31,7 @@ class LateReplies {
   /// Returns true if a replacement is confirmed and the next reply of `node` may still be on its way.
   [[nodiscard]] bool is_awaited(NodeId node) const { return is_confirmed_ && is_heard(node); }
   /// Returns the other filters that late replies name as in use. It is empty unless a replacement is confirmed, and
-  /// while a voter answers in time.
+  /// while a current voter answers in time.
   [[nodiscard]] NodeSet find_used_filters() const;
 
  private:

@@ -78,6 +78,36 @@ TEST_F(OverloadedFilterTest, ReturnsWhenTheOtherFiltersDie) {
   EXPECT_FALSE(wait_for_serving(false, 3s));
 }
 
+class SharedSlowLinkTest : public OverloadedFilterTest, public testing::WithParamInterface<NodeId> {
+ protected:
+  /// The input of kFilter and of one other node is late, except that from each other.
+  void delay_shared_input(Duration delay) {
+    cluster.get_extra_delay = [delay](NodeId source, NodeId target) {
+      const auto is_behind_link = [](NodeId node) { return node == kFilter || node == GetParam(); };
+      return is_behind_link(target) && !is_behind_link(source) ? delay : 0ms;
+    };
+  }
+};
+
+TEST_P(SharedSlowLinkTest, FilterStaysOutAlthoughAnEquallyLateNodeAnswersInTime) {
+  forwards_queries = false;
+  delay_shared_input(1s);
+  ASSERT_TRUE(wait_for_serving(false, 4s));
+  EXPECT_FALSE(wait_for_serving(true, 3s));
+}
+
+TEST_P(SharedSlowLinkTest, FilterReturnsWithoutAQuorumOnceTheLinkRecovers) {
+  delay_shared_input(1s);
+  ASSERT_TRUE(wait_for_serving(false, 4s));
+  cluster.kill_node(1);
+  cluster.kill_node(GetParam() == 2 ? 0 : 2);
+  cluster.run_for(1s);
+  delay_shared_input(0s);
+  EXPECT_TRUE(wait_for_serving(true, 3s, 0));
+}
+
+INSTANTIATE_TEST_SUITE_P(VoterAndFilter, SharedSlowLinkTest, testing::Values(2, kOtherFilters[1]));
+
 TEST_F(OverloadedFilterTest, StaysInUseWithoutAReplacement) {
   kill_other_filters();
   delay_input(300ms);
