@@ -51,8 +51,10 @@ void Primary::advance_log(const SessionLimits* limits) {
 }
 
 /// Submissions go only to the primary, so the site of a voter that only `backup` reaches in both directions establishes
-/// no session. A voter that is current without this one's replies gets those of `backup`.
+/// no session. A voter that is current without this one's replies gets those of `backup`. A primary that is
+/// heard but not current orders no insert, tick or rule set at all.
 bool Primary::is_better_connected(NodeId backup) const {
+  if (!local_.summary.is_current && peers_.get_peer(backup).summary.is_current) return true;
   const SiteHealth& site = peers_.get_peer(backup).site;
   const auto is_heard_only_there = [&](NodeId voter) {
     const bool has_link_failed =

@@ -60,7 +60,7 @@ NodeSet PeerTable::find_used_filters(Duration silence_max) const {
     const Summary& summary = get_peer(filter).summary;
     const bool is_routed =
         !has_bfd || !summary.routing || summary.routing->listed_routers == 0 || summary.routing->usable_routers != 0;
-    const bool is_heard = clock_.is_recent(get_peer(filter).summary_time, silence_max);
+    const bool is_heard = clock_.is_recent_excluding_stall(get_peer(filter).summary_time, silence_max);
     filters.set(filter, is_heard && summary.health != Health::kDown && is_routed);
   }
   return filters;
@@ -172,17 +172,28 @@ void PeerTable::record_summary(NodeId source, const Summary& summary) {
 bool PeerTable::has_timely_polls(NodeId node) const {
   const Peer& peer = get_peer(node);
   return clock_.is_recent(peer.report_time, kCurrentLease) &&
-         peer.report_time >= peer.polling_since + kCurrentLease + kPollInterval;
+         (peer.has_undelayed_poll || peer.report_time >= peer.polling_since + kCurrentLease + kPollInterval);
 }
 
 void PeerTable::record_poll(NodeId source, const Poll& poll) {
   Peer& peer = peers_.at(source);
   peer.report = poll.report;
-  if (peer.report_time != kNever && clock_.has_elapsed(peer.report_time, kCurrentLease))
+  if (peer.report_time != kNever && clock_.has_elapsed(peer.report_time, kCurrentLease)) {
     peer.polling_since = clock_.get_now();
+    peer.has_undelayed_poll = false;
+  }
   if (peer.report_time != kNever && clock_.has_elapsed(peer.report_time, kMemberLease))
     peer.long_silence_end = clock_.get_now();
   peer.report_time = clock_.get_now();
+  if (peer.timely_poll_arrival_time != kNever && poll.send_time >= peer.timely_poll_send_time) {
+    // The bound allows for a fast clock at the peer and a slow one here. A delay below the limit causes no silence.
+    const Duration delay_max = convert_from_slow_clock(clock_.get_now() - peer.timely_poll_arrival_time) -
+                               convert_from_fast_clock(poll.send_time - peer.timely_poll_send_time);
+    peer.has_undelayed_poll |= delay_max < kCurrentLease - kPollInterval;
+  }
+  if (!has_timely_polls(source)) return;
+  peer.timely_poll_arrival_time = clock_.get_now();
+  peer.timely_poll_send_time = poll.send_time;
 }
 
 void PeerTable::record_reply(NodeId source, const Reply& reply) {

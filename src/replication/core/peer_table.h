@@ -18,6 +18,11 @@ struct Peer {
   Instant report_time = kNever;
   /// The arrival of the first poll after the last silence.
   Instant polling_since = kNever;
+  /// A poll since then has proved by its send time that it was not delayed.
+  bool has_undelayed_poll = false;
+  /// Of the last poll that was timely: its arrival, and its send time on the peer's clock.
+  Instant timely_poll_arrival_time = kNever;
+  Instant timely_poll_send_time = kNever;
   /// The same for a silence of over kMemberLease.
   Instant long_silence_end = kNever;
   /// When the peer last reported that some router uses it as a ready node.
@@ -57,9 +62,10 @@ class PeerTable {
 
   [[nodiscard]] const Peer& get_peer(NodeId node) const { return peers_.at(node); }
   [[nodiscard]] bool is_reachable(NodeId node) const {
-    return clock_.is_recent(get_peer(node).summary_time, kPeerTimeout);
+    return clock_.is_recent_excluding_stall(get_peer(node).summary_time, kPeerTimeout);
   }
-  /// Returns false for the first polls after a silence. They may be delayed ones, which claim a lease that has ended.
+  /// Returns false for the first polls after a silence, unless their send times rule out a delay. A delayed poll claims
+  /// a lease that has ended.
   [[nodiscard]] bool has_timely_polls(NodeId node) const;
   /// Returns true if the links to and from `node` both work, and without a long delay.
   [[nodiscard]] bool is_answering(NodeId node) const {

@@ -140,6 +140,29 @@ TEST_F(ReadinessTest, FiltersAreReadyOneRoundTripAfterAStall) {
   }
 }
 
+TEST_F(ReadinessTest, StallOfAllNodesChangesNoViewAndDelaysNoLaterSession) {
+  start_cluster();
+  const View view = cluster.get_node(0).get_status().fence;
+  for (const Duration stall : {110ms, 200ms, 400ms}) {
+    stall_all_nodes(stall);
+    run_load(20ms);
+    EXPECT_LT(count_missing_sessions(), 10) << stall / 1ms;
+    run_load(300ms);
+    EXPECT_EQ(cluster.get_node(0).get_status().fence, view) << stall / 1ms;
+  }
+}
+
+TEST_F(ReadinessTest, StallOfAllNodesMovesNoFlowToAnotherTracker) {
+  start_cluster();
+  stall_all_nodes(110ms);
+  for (int step = 0; step < 20; ++step) {
+    run_load(1ms);
+    for (NodeId tracker = 0; tracker < 3; ++tracker) {
+      ASSERT_EQ(cluster.get_node(tracker).lease.usable_trackers.count(), 3) << step;
+    }
+  }
+}
+
 TEST_F(ReadinessTest, OnlyALongLapseOfATrackersLeaseMovesItsFlows) {
   start_cluster();
   const auto backup = static_cast<NodeId>((cluster.get_primary() + 1) % 3);
@@ -152,6 +175,20 @@ TEST_F(ReadinessTest, OnlyALongLapseOfATrackersLeaseMovesItsFlows) {
   EXPECT_TRUE(primary.lease.usable_trackers.test(backup));
   run_load(300ms);
   EXPECT_FALSE(primary.lease.usable_trackers.test(backup));
+}
+
+TEST_F(ReadinessTest, PrimaryThatIsTooDistantToBeCurrentHandsOver) {
+  start_cluster();
+  const NodeId primary = cluster.get_primary();
+  cluster.get_extra_delay = [primary](NodeId source, NodeId target) {
+    return (source == primary) != (target == primary) ? 65ms : 0ms;
+  };
+  cluster.run_for(2500ms);
+  const Status status = cluster.get_node(8).get_status();
+  EXPECT_NE(status.primary.value_or(primary), primary);
+  cluster.run_for(kProgressTimeout + 2s);  // The ticks wait until the old primary is lost.
+  EXPECT_EQ(cluster.get_node(8).get_status().primary, status.primary);
+  EXPECT_GT(cluster.get_node(8).get_status().tick - status.tick, 6);
 }
 
 TEST_F(ReadinessTest, PrimaryThatFailsDuringAStallIsReplaced) {
