@@ -102,6 +102,7 @@ class BatchLookup {
     // NOLINTBEGIN(*-member-init): written before they are read
     std::array<const HashedKey*, kKeyCountMax> selected_keys;
     std::array<const std::atomic<KeyFilter::Bits>*, kKeyCountMax> selected_cells;
+    std::array<KeyFilter::Bits, kKeyCountMax> cell_bits;
     // NOLINTEND(*-member-init)
     size_t count = 0;
     for (const HashedKey& key : keys) {
@@ -112,12 +113,16 @@ class BatchLookup {
     // The fewer instructions separate the prefetches, the more page walks overlap.
 #pragma GCC unroll 8
     for (size_t position = 0; position < count; ++position) prefetch_memory(selected_cells[position]);
+    // Many of these loads still miss. In the loop below, the next key would wait for the store that depends on them.
+#pragma GCC unroll 8
+    for (size_t position = 0; position < count; ++position)
+      cell_bits[position] = selected_cells[position]->load(std::memory_order_relaxed);
     size_t kept_count = 0;
     for (size_t position = 0; position < count; ++position) {
       const HashedKey* const key = selected_keys[position];
       const KeyFilter::Bits bits = KeyFilter::get_bits(key->hash);
       selected_keys[kept_count] = key;
-      kept_count += to_opaque_count((selected_cells[position]->load(std::memory_order_relaxed) & bits) == bits);
+      kept_count += to_opaque_count((cell_bits[position] & bits) == bits);
     }
     Slot* const first_slot = slots_.get_slots(0).data();
     Probe* pending_end = probes_.data();

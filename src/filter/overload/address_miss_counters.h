@@ -63,6 +63,10 @@ class AddressMissCounters {
     mark_flooded(index);
     return kCountMax;
   }
+  void cancel_misses(uint32_t index, uint32_t miss_count) {
+    counts_[index] -= std::min<uint32_t>(counts_[index], miss_count);
+    if (counts_[index] < kFloodedCountMin) flooded_bits_[index / 64] &= ~(uint64_t{1} << index % 64);
+  }
   void mark_flooded(uint32_t index) {
     counts_[index] = kCountMax;
     flooded_bits_[index / 64] |= uint64_t{1} << index % 64;

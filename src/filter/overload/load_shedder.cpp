@@ -35,8 +35,8 @@ constexpr uint64_t kPortlessFields = 1;
 /// One in this many packets to a target in the FloodedTargetCache is counted for the others.
 constexpr uint32_t kMissPeriod = 16;
 
-/// Two packets of its sessions cancel one miss of a service, so that a popular one does not count as flooded. One such
-/// packet in kHitPeriod stands for the others.
+/// Two packets of its sessions cancel one miss of a service or an address, so that a popular one does not count as
+/// flooded. One such packet in kHitPeriod stands for the others.
 constexpr size_t kHitPeriod = 8;
 constexpr uint16_t kCancelledMissCount = kHitPeriod / 2;
 
@@ -67,7 +67,7 @@ uint8_t get_counter_index(const rules::CompiledService& service, uint64_t target
 }
 
 bool is_sessions_only(const BatchContext& context) {
-  return context.overload_level == OverloadLevel::kSessionsOnly && context.rules->is_enforced_everywhere();
+  return context.overload_level >= OverloadLevel::kSessionsOnly && context.rules->is_enforced_everywhere();
 }
 
 }  // namespace
@@ -83,7 +83,7 @@ void LoadShedder::shed_misses(const BatchContext& context) {
   if (batch_.has_portless_packets)
     batch_.misses.move_if(portless, [this](size_t index) { return !batch_.has_ports(index); });
   if (is_sessions_only(context)) {
-    select_by_address();
+    if (context.overload_level < OverloadLevel::kOverflowing) select_by_address();
   } else {
     deny_reflected_misses(batch_, *context.rules, rule_counters_);
     select_by_service(context);
@@ -188,7 +188,18 @@ bool LoadShedder::update_miss_ratio(OverloadLevel level) {
   }
 }
 
+void LoadShedder::credit_address_hits() {
+  using Kind = AddressMissCounters::Kind;
+  for (size_t position = (random_state_ >> 40) % kHitPeriod; position < batch_.hits.size(); position += kHitPeriod) {
+    const uint32_t digest = batch_.get_destination_digest(batch_.hits[position]);
+    for (const Kind kind : {Kind::kFirstPacket, Kind::kLaterTcpSegment}) {
+      address_counters_.cancel_misses(AddressMissCounters::get_index(digest, kind), kCancelledMissCount);
+    }
+  }
+}
+
 [[gnu::noinline]] void LoadShedder::select_by_address() {
+  credit_address_hits();
   // A wide flood just above the quiet rate, or one that has only now reached this level, has every packet counted. No
   // branch depends on those counts, so their cache misses overlap.
   IndexList& misses = batch_.misses;

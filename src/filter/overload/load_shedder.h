@@ -47,6 +47,7 @@ class LoadShedder {
   void select_by_service(const BatchContext& context);
   /// For the last level: keeps the packets of quiet addresses.
   void select_by_address();
+  void credit_address_hits();
   void credit_hit(const ServiceCounter& counter);
   /// Keeps the later fragments from addresses with a session, and removes them from `portless`.
   void select_session_fragments(IndexList& portless);

@@ -9,7 +9,15 @@
 namespace seawall::filter {
 
 /// With each level, the LoadShedder lets fewer packets without a session through to classification.
-enum class OverloadLevel : uint8_t { kNone, kModerate, kSevere, kCritical, kQuietServicesOnly, kSessionsOnly };
+enum class OverloadLevel : uint8_t {
+  kNone,
+  kModerate,
+  kSevere,
+  kCritical,
+  kQuietServicesOnly,
+  kSessionsOnly,
+  kOverflowing
+};
 
 /// Decides from its CPU time and the age of its oldest queued packet how much load the worker sheds. A full queue would
 /// lose the packets of sessions and of floods alike. See journal/shedding.md.
@@ -21,8 +29,9 @@ class OverloadDetector {
   static constexpr Duration kSevereAge = std::chrono::milliseconds(8);
   static constexpr Duration kCriticalAge = std::chrono::milliseconds(16);
   static constexpr Duration kQuietServicesOnlyAge = std::chrono::milliseconds(28);
-  /// Half of what a queue holds at the highest rate that a worker can read.
   static constexpr Duration kSessionsOnlyAge = std::chrono::milliseconds(40);
+  /// A half-full queue also reports this age. A backlog that has grown to it would overflow unless joins are shed too.
+  static constexpr Duration kOverflowingAge = std::chrono::milliseconds(100);
   /// A lightly loaded worker that was descheduled has old packets too, but fewer than this.
   static constexpr uint64_t kBacklogPacketCountMin = 65'536;
   /// A worker with little CPU time or with costly packets needs up to a second to read that many. Its backlog grows
@@ -37,8 +46,8 @@ class OverloadDetector {
   static constexpr double kBusyUtilization = 0.85;
   /// Shedding at most halves the worker's time, so below this it is no longer needed.
   static constexpr double kIdleUtilization = 0.4;
-  /// The last two levels save about 25 ns per packet. If a packet takes longer than this, as it does without batching,
-  /// that is not worth any join.
+  /// The last three levels save about 25 ns per packet. If a packet takes longer than this, as it does without
+  /// batching, that is not worth any join.
   static constexpr Duration kPacketTimeMax = std::chrono::nanoseconds(500);
 
   /// Call it with each read's `packet_count`. It calls `read_cpu_time` for the worker's total only now and then.
@@ -77,6 +86,8 @@ class OverloadDetector {
     window_has_backlog_ = true;
     if (backlog_age > kQuietServicesOnlyAge &&
         (backlog_.is_starved || (is_selection_costly_ && backlog_.packet_count > 3 * kBacklogPacketCountMin))) {
+      if (backlog_age >= kOverflowingAge && backlog_.has_grown && is_selection_costly_)
+        return OverloadLevel::kOverflowing;
       return backlog_age > kSessionsOnlyAge ? OverloadLevel::kSessionsOnly : OverloadLevel::kQuietServicesOnly;
     }
     if (backlog_age > kCriticalAge) return OverloadLevel::kCritical;

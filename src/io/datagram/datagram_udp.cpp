@@ -22,7 +22,11 @@ std::shared_ptr<SocketQueue> bind_udp_socket(const UdpPortOptions& options, bool
     throw_system_error("cannot bind UDP address {}; check that it belongs to this machine and that no process uses it",
                        to_string(options.local));
   }
-  return std::make_shared<SocketQueue>(std::move(socket));
+  auto queue = std::make_shared<SocketQueue>(std::move(socket));
+  if (options.buffer_bytes_max > options.buffer_bytes) {
+    queue->enable_buffer_growth(options.buffer_bytes, options.buffer_bytes_max);
+  }
+  return queue;
 }
 
 SharedSockets bind_udp_socket_group(const UdpPortOptions& options, size_t socket_count) {

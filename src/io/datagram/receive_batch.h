@@ -41,6 +41,7 @@ class ReceiveBatch {
   /// Returns when the first message queued on `socket` arrived, or nothing if there is none. It stays queued.
   static std::optional<ArrivalTime> peek_arrival_time(int socket);
 
+  size_t get_message_byte_count() const { return message_byte_count_; }
   bool has_message_room() const { return message_count_ < message_limit_; }
   size_t get_frame_room() const { return kFrameCountMax - frame_count_; }
   /// Appends a datagram that stays in its queue's memory.

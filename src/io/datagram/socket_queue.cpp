@@ -7,22 +7,43 @@
 #include "io/clock.h"
 
 namespace seawall {
+namespace {
+
+void set_buffer_size(const FileDescriptor& socket, int forced_option, int limited_option, size_t size) {
+  const int value = static_cast<int>(size);
+  if (setsockopt(socket.get(), SOL_SOCKET, forced_option, &value, sizeof(value)) != 0) {
+    set_socket_option(socket, SOL_SOCKET, limited_option, value);
+  }
+}
+
+}  // namespace
 
 void set_socket_buffers(const FileDescriptor& socket, size_t size) {
-  const int value = static_cast<int>(size);
-  for (const auto& [forced, limited] : {std::pair{SO_RCVBUFFORCE, SO_RCVBUF}, std::pair{SO_SNDBUFFORCE, SO_SNDBUF}}) {
-    if (setsockopt(socket.get(), SOL_SOCKET, forced, &value, sizeof(value)) != 0) {
-      set_socket_option(socket, SOL_SOCKET, limited, value);
-    }
-  }
+  set_buffer_size(socket, SO_RCVBUFFORCE, SO_RCVBUF, size);
+  set_buffer_size(socket, SO_SNDBUFFORCE, SO_SNDBUF, size);
 }
 
 SocketQueue::SocketQueue(FileDescriptor socket, MirrorFormat format)
     : socket_(std::move(socket)), format_(format), last_empty_time_(read_clock()) {}
 
+void SocketQueue::enable_buffer_growth(size_t initial_size, size_t size_max) {
+  buffer_sizer_.emplace(initial_size, size_max, read_clock());
+}
+
+void SocketQueue::resize_buffer(size_t read_byte_count, Instant now) {
+  if (!buffer_sizer_ || read_byte_count == 0) return;
+  const std::unique_lock lock(sizer_mutex_, std::try_to_lock);
+  if (!lock) return;
+  if (const auto size = buffer_sizer_->record_read(read_byte_count, now)) {
+    set_buffer_size(socket_, SO_RCVBUFFORCE, SO_RCVBUF, *size);
+  }
+}
+
 Backlog SocketQueue::dequeue_packets(ReceiveBatch& batch, Instant now) {
   if (!batch.has_message_room()) return measure_backlog(now);
+  const size_t previous_byte_count = batch.get_message_byte_count();
   const bool is_empty = batch.read_socket(socket_.get(), format_);
+  resize_buffer(batch.get_message_byte_count() - previous_byte_count, now);
   // The next packet is at most as old as the last one read.
   return compute_backlog(is_empty ? std::nullopt : std::optional(batch.get_last_arrival_time()), now);
 }

@@ -2,8 +2,11 @@
 
 #include <sys/socket.h>
 
+#include <mutex>
+
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "io/datagram/receive_buffer_sizer.h"
 #include "io/datagram/receive_queue.h"
 
 namespace seawall {
@@ -45,6 +48,8 @@ class SocketQueue final : public ReceiveQueue {
   /// Returns the size that the kernel granted, in the unit of set_socket_buffers.
   size_t read_buffer_size() const { return read_usage().capacity / 2; }
   Endpoint read_local_endpoint() const;
+  /// Lets the receive buffer grow from `initial_size` with the rate of its input. Call it before the first read.
+  void enable_buffer_growth(size_t initial_size, size_t size_max);
 
  private:
   struct Usage {
@@ -58,11 +63,14 @@ class SocketQueue final : public ReceiveQueue {
   /// `arrival_time` is that of the oldest packet, or nothing for an empty queue.
   Backlog compute_backlog(std::optional<ReceiveBatch::ArrivalTime> arrival_time, Instant now);
   Usage read_usage() const;
+  void resize_buffer(size_t read_byte_count, Instant now);
 
   FileDescriptor socket_;
   MirrorFormat format_;
   std::atomic<Instant> last_empty_time_;  ///< Relaxed: it only bounds an estimate.
   mutable WrappingCounter drop_counter_;
+  std::mutex sizer_mutex_;  ///< Only tried, so that no reader waits for a preempted one.
+  std::optional<ReceiveBufferSizer> buffer_sizer_;
 };
 
 }  // namespace seawall

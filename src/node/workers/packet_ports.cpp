@@ -3,9 +3,11 @@
 namespace seawall {
 namespace {
 
-/// The kernel doubles it. At 5 Mpps a queue then outlasts WorkerPool::kHeartbeatTimeout, so a stall that is too short
-/// to withdraw the node loses nothing. Only queued packets take memory.
+/// The kernel doubles both. Only queued packets take memory.
 constexpr size_t kBufferBytes = size_t{64} << 20U;
+/// Up to 1.3 GB/s per worker, a filter's queue then outlasts WorkerPool::kHeartbeatTimeout on top of the backlog at
+/// which shedding holds it, so a stall that is too short to withdraw the node loses nothing.
+constexpr size_t kFilterBufferBytesMax = size_t{256} << 20U;
 
 std::optional<RoutedLinkOptions> make_routed_link_options(const ClusterConfig& cluster, const NodeConfig& node) {
   if (!node.is_routed()) return std::nullopt;
@@ -25,7 +27,8 @@ PortGroup open_packet_ports(const ClusterConfig& cluster, const NodeConfig& node
       {.udp = {.local = node.packet_address,
                .offloads = cluster.use_offloads,
                .receive_interval = kWorkerReceiveInterval,
-               .buffer_bytes = kBufferBytes},
+               .buffer_bytes = kBufferBytes,
+               .buffer_bytes_max = is_filter ? kFilterBufferBytesMax : 0},
        .port_count = node.worker_count,
        .xdp_interface = node.xdp_interface,
        // Loopback has no paths to spread flows over, and one source port lets them share kernel packets.

@@ -61,9 +61,11 @@ TEST(OverloadDetector, ShedsAfterFewPacketsIfTheAgeGrowsWhileTheWorkerReads) {
     for (int read = 1; read < 5; ++read) {
       ASSERT_EQ(detector.update_level(kStart + read * 10ms, read * 9ms, read_size), OverloadLevel::kNone);
     }
-    for (int read = 5; read <= 12; ++read) {
+    for (int read = 5; read <= 11; ++read) {
       EXPECT_EQ(detector.update_level(kStart + read * 10ms, read * 9ms, read_size), expected_level);
     }
+    EXPECT_EQ(detector.update_level(kStart + 120ms, 108ms, read_size),
+              expected_level == OverloadLevel::kNone ? OverloadLevel::kNone : OverloadLevel::kOverflowing);
   }
 }
 
@@ -111,6 +113,23 @@ TEST(OverloadDetector, RaisesTheLevelWithTheAge) {
   EXPECT_EQ(detector.update_level(kStart, 20ms, 1), OverloadLevel::kCritical);
   EXPECT_EQ(detector.update_level(kStart, 15ms, 1), OverloadLevel::kSevere);
   EXPECT_EQ(detector.update_level(kStart, 5ms, 1), OverloadLevel::kModerate);
+}
+
+TEST(OverloadDetector, ShedsEveryJoinOnlyIfCheapPacketsLetTheBacklogGrowToTheOverflowingAge) {
+  const auto find_level = [](Duration initial_age, Duration final_age, Duration packet_time) {
+    OverloadDetector detector;
+    OverloadLevel level{};
+    for (int step = 0; step <= 1000; ++step) {
+      const Duration elapsed = step * 1000 * packet_time;
+      detector.measure_utilization(kStart + elapsed, 1000, [&] { return elapsed; });
+      level = detector.update_level(kStart + elapsed, initial_age + (final_age - initial_age) * step / 1000, 1000);
+    }
+    return level;
+  };
+  EXPECT_EQ(find_level(40ms, 99ms, 100ns), OverloadLevel::kSessionsOnly);
+  EXPECT_EQ(find_level(40ms, 100ms, 100ns), OverloadLevel::kOverflowing);
+  EXPECT_EQ(find_level(150ms, 100ms, 100ns), OverloadLevel::kSessionsOnly) << "it drains the backlog of a stall";
+  EXPECT_EQ(find_level(40ms, 100ms, 2500ns), OverloadLevel::kCritical);
 }
 
 TEST(OverloadDetector, KeepsServingQuietServicesIfTheKernelTakesMostOfTheTime) {
@@ -382,8 +401,9 @@ TEST_F(OverloadTest, ShedsNoPacketOfAnAllowedSourceAtAFloodedService) {
   };
   PacketSpec first_fragment = make_udp(allowed, 5000);
   first_fragment.has_more_fragments = true;
-  for (const OverloadLevel level : {OverloadLevel::kModerate, OverloadLevel::kCritical,
-                                    OverloadLevel::kQuietServicesOnly, OverloadLevel::kSessionsOnly}) {
+  for (const OverloadLevel level :
+       {OverloadLevel::kModerate, OverloadLevel::kCritical, OverloadLevel::kQuietServicesOnly,
+        OverloadLevel::kSessionsOnly, OverloadLevel::kOverflowing}) {
     context.overload_level = level;
     for (uint16_t port = 5000; port < 5050; ++port) {
       send_flood(1ms, make_packet);
@@ -567,6 +587,27 @@ TEST(LoadShedder, LastLevelAdmitsAJoinAtAnUnfloodedServer) {
   test.context.overload_level = OverloadLevel::kSessionsOnly;
   test.flood_udp(100ms);
   EXPECT_TRUE(test.is_forwarded(make_udp(kPlayer, 5000, parse_address("203.0.113.11"))));
+}
+
+TEST_F(OverloadTest, ClassifiesNoJoinWhileTheQueueOverflows) {
+  context.overload_level = OverloadLevel::kOverflowing;
+  add_session(make_udp(kPlayer, 5000));
+  EXPECT_EQ(get_reason(make_udp(kPlayer, 5000)), Reason::kEstablished);
+  EXPECT_TRUE(is_forwarded({.source = kPlayer, .destination = kServer, .fragment_offset = 1480}));
+  EXPECT_EQ(send_flood(5ms, make_carpet_packet)[Reason::kOverload], 10'000);
+}
+
+TEST_F(OverloadTest, LastLevelAdmitsTheJoinsOfAPopularServer) {
+  context.overload_level = OverloadLevel::kSessionsOnly;
+  const Address server = make_carpet_server(7);
+  add_session(make_udp(kPlayer, 5000, server));
+  // The server gets 20,000 packets of a session and 200 joins per second.
+  for (uint32_t number = 0; number < 100; ++number) {
+    send_flood(5ms, [&](uint32_t packet_number) {
+      return packet_number % 100 == 0 ? make_udp(kPlayer, 5000, server) : make_flood_packet(packet_number);
+    });
+    ASSERT_NE(get_reason(make_udp(make_spoofed_address(number), 5000, server)), Reason::kOverload) << number;
+  }
 }
 
 TEST_F(OverloadTest, LastLevelAdmitsJoinsBesideAWideFloodAndBoundsItsWork) {

@@ -9,7 +9,9 @@
 
 #include "base/error.h"
 #include "io/datagram/datagram_pacer.h"
+#include "io/datagram/receive_buffer_sizer.h"
 #include "io/datagram/socket_queue.h"
+#include "io/datagram/udp_port.h"
 
 namespace seawall {
 namespace {
@@ -39,6 +41,34 @@ std::vector<Bytes> receive_payloads(DatagramPort& port, size_t count) {
     for (const Datagram& datagram : batch) payloads.emplace_back(datagram.payload.begin(), datagram.payload.end());
   }
   return payloads;
+}
+
+TEST(ReceiveBufferSizer, GrowsToTheInputOfItsDurationAndNeverShrinks) {
+  Instant now(100s);
+  size_t size = 1000;
+  ReceiveBufferSizer sizer(size, 10'000, now);
+  const auto read_for_seconds = [&](size_t bytes_per_millisecond) {
+    for (int step = 0; step < 5000; ++step) size = sizer.record_read(bytes_per_millisecond, now += 1ms).value_or(size);
+    return size;
+  };
+  EXPECT_EQ(read_for_seconds(5), 1000);
+  EXPECT_EQ(read_for_seconds(15), 4000);
+  EXPECT_EQ(read_for_seconds(1), 4000);
+  EXPECT_EQ(read_for_seconds(500), 10'000);
+}
+
+TEST(SocketQueue, EnlargesItsReceiveBufferUnderFastInput) {
+  constexpr size_t kSize = 16'384;
+  const auto queue = bind_udp_socket({.local = kLoopback, .buffer_bytes = kSize, .buffer_bytes_max = 4 * kSize});
+  const auto sender = open_udp_port({kLoopback});
+  const Bytes payload(kSize / 2);
+  const Instant now = read_clock();  // Every read has this time, so a stall of the test changes nothing.
+  ReceiveBatch batch(0);
+  for (int count = 0; count < 100; ++count, batch.clear()) {
+    sender->send(std::array{ByteView(payload)}, queue->read_local_endpoint());
+    queue->read_packets(batch, now);
+  }
+  EXPECT_EQ(queue->read_buffer_size(), 4 * kSize);
 }
 
 class UdpPortTest : public testing::TestWithParam<std::tuple<bool, bool>> {
