@@ -223,6 +223,7 @@ class Assessment {
     };
     report(comparison.unfiltered, comparison.are_filters_unused ? Level::kUnprotected : Level::kPartial,
            "bypassed the filters");
+    report(comparison.unfiltered_or_duplicated, Level::kWarning, "bypassed the filters, or were copied by two mirrors");
     report(comparison.unmirrored, Level::kPartial, "were forwarded but not mirrored, so players there get no session");
   }
 

@@ -30,10 +30,10 @@ struct PrefixCounts {
   /// By the sender of a GRE mirror, the largest inner count of one tracker. All taps count as one sender.
   std::map<std::string, double> tapped_by_source;
 
-  double count_mirrored_min() const {
+  double sum_tapped_sources() const {
     double tapped_count = 0;
     for (const auto& [source, count] : tapped_by_source) tapped_count += count;
-    return std::max({mirrored.lower, tapped.lower, tapped_count});
+    return tapped_count;
   }
 };
 
@@ -120,8 +120,12 @@ TrafficComparison compare_traffic(const json& nodes) {
     for (const auto& [prefix, counts] : window.prefixes) {
       received_count += counts.received.upper;
       if (has_all_filters) {
-        const double share = Window::compute_missing_share(counts.count_mirrored_min(), window.tracker_period,
-                                                           counts.received.upper, window.filter_period);
+        const auto compute_share = [&, &window = window, upper = counts.received.upper](double mirrored_count) {
+          return Window::compute_missing_share(mirrored_count, window.tracker_period, upper, window.filter_period);
+        };
+        const double share = compute_share(std::max(counts.mirrored.lower, counts.tapped.lower));
+        if (share == 0)
+          add_mismatch(result.unfiltered_or_duplicated, {prefix, compute_share(counts.sum_tapped_sources()), length});
         has_unfiltered_prefix |= share > 0;
         add_mismatch(result.unfiltered, {prefix, share, length});
       }

@@ -16,7 +16,9 @@ struct TrafficMismatch {
 struct TrafficComparison {
   std::vector<TrafficMismatch> unfiltered;  ///< In the mirror, and at no filter. The largest share comes first.
   std::vector<TrafficMismatch> unmirrored;  ///< Forwarded by a filter, and not in the mirror. Likewise.
-  bool are_filters_unused = false;          ///< Some prefix is unfiltered, and the filters receive nothing for any.
+  /// Like `unfiltered` if the GRE mirrors of different senders copy different packets, which is unknown.
+  std::vector<TrafficMismatch> unfiltered_or_duplicated;
+  bool are_filters_unused = false;  ///< Some prefix is unfiltered, and the filters receive nothing for any.
 };
 
 /// Compares the PrefixTraffic windows in the status of every node. A packet counts as missing from a role only if every

@@ -135,8 +135,10 @@ TEST_F(PrefixTrafficTest, SumsTheGreMirrorsOfTwoSwitchesButNotTwoCopiesOfOne) {
     add_packets(other_tracker, kTapped, 100, kServer, "203.0.113.9", second_switch);
   };
   run_for(40s, [&] { add_traffic("192.0.2.9"); }, /*is_healthy=*/true);
-  run_for(40s, [&] { add_traffic("192.0.2.10"); });
-  EXPECT_THAT(compare_nodes().unfiltered, ElementsAre(Field(&TrafficMismatch::prefix, "198.51.100.0/24")));
+  EXPECT_TRUE(compare_nodes().unfiltered_or_duplicated.empty());
+  run_for(40s, [&] { add_traffic("192.0.2.10"); }, /*is_healthy=*/true);
+  EXPECT_THAT(compare_nodes().unfiltered_or_duplicated,
+              ElementsAre(Field(&TrafficMismatch::prefix, "198.51.100.0/24")));
 }
 
 TEST_F(PrefixTrafficTest, AcceptsAQuietPrefixThatAFloodHidesFromTheSample) {
