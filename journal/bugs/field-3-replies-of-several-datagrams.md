@@ -29,3 +29,12 @@ queries at a server whose firewall drops probes, while a flood below the budget 
 **Test:** `QueryClient.IsAnsweredAsOftenAsWithoutTheCache`, `QueryCache.StoresOnlyCompleteReplies`, `FollowsTheFormOfAReply`, `AbsorbsAFloodOfReplayedCookies`.
 
 **Cost:** 2 MiB per filter. A wrong cookie costs up to three MACs instead of one. A cookie proves an address for 36 s instead of 8.
+
+Nanoseconds per packet at 2 million sessions, in three alternating runs on a busy machine, with the fixes of the cache and of split fragments. The runs resolve no difference.
+
+| Benchmark | 503db637 | After |
+|---|---|---|
+| `flood_heavy` | 64, 63, 49 | 58, 60, 56 |
+| `player_heavy` | 52, 52, 47 | 49, 54, 64 |
+| Players' fragments | 623, 664, 596 | 688, 613, 687 |
+| A flood of fragments | 124, 125, 98 | 136, 101, 136 |

@@ -14,9 +14,10 @@ class DelayDetector {
   /// A backlog is read within this time. A longer delay is a new baseline, as after a reboot or a drift of the clocks.
   static constexpr std::chrono::seconds kBacklogDurationMax{1};
 
-  void record_message(Instant send_time, Instant receive_time) {
+  /// `backlog_duration_max` must exceed the gaps between the messages, or two delayed ones make a baseline.
+  void record_message(Instant send_time, Instant receive_time, Duration backlog_duration_max = kBacklogDurationMax) {
     const Duration offset = receive_time - send_time;
-    if (offset < baseline_ || (delay_start_ && receive_time - *delay_start_ > kBacklogDurationMax)) baseline_ = offset;
+    if (offset < baseline_ || (delay_start_ && receive_time - *delay_start_ > backlog_duration_max)) baseline_ = offset;
     delay_ = offset - baseline_;
     delay_start_ = delay_ > kDelayMax ? std::optional(delay_start_.value_or(receive_time)) : std::nullopt;
   }

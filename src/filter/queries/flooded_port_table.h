@@ -26,9 +26,10 @@ struct FloodedPort {
            (has_own_flood_rate || pauses_all_queries.load(std::memory_order_relaxed));
   }
 
-  TokenBucket offered_queries;  ///< Charged with every query, at the rate above which they are a flood.
-  TokenBucket foreign_cookies;  ///< The same for the A2S requests whose cookie is not from a filter.
-  TokenBucket reply_bytes;      ///< The port's share of the site's limit.
+  TokenBucket offered_queries;        ///< Charged with every query, at the rate above which they are a flood.
+  TokenBucket foreign_cookies;        ///< The same for the A2S requests whose cookie is not from a filter.
+  TokenBucket admitted_flow_cookies;  ///< For those of them in a flow that has reached the server.
+  TokenBucket reply_bytes;            ///< The port's share of the site's limit.
   std::atomic<Instant> next_scan_time;
   std::atomic<Instant> reply_expiry;  ///< Of one of the cached replies.
   std::atomic<Instant> pause_end;     ///< Of the pause, in which the server gets only the queries of known addresses.

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "config/rotating_key.h"
+#include "filter/admission/pair_cache.h"
 #include "filter/queries/flooded_port_table.h"
 #include "filter/queries/reflection_limiter.h"
 #include "filter/queries/reply_cache.h"
@@ -17,6 +18,7 @@ struct QueryCache {
   void prefault_memory() const {
     ports.prefault_memory();
     limiter.prefault_memory();
+    recent_flows.prefault_memory();
   }
 
   /// A ProbeReplyReceiver sets it before the workers start. Without one, no probe would get a reply.
@@ -28,6 +30,8 @@ struct QueryCache {
   ReplyCache replies;
   FloodedPortTable ports;
   ReflectionLimiter limiter;
+  /// The flows that have recently queried a service with a `port_flood_rate`.
+  PairCache recent_flows{size_t{1} << 14, FlowCache::to_time(std::chrono::seconds(2))};
 };
 
 }  // namespace seawall::filter

@@ -26,13 +26,16 @@ constexpr uint16_t kVxlanPort = 4789;
 
 Endpoint get_server(const Packet& query) { return {query.destination, query.destination_port}; }
 
-/// Charges a query of `cost` to `meter`, and returns whether the earlier ones exceeded its rate. A browser's queries
-/// may all reach one filter, so they fit however small its share is.
-bool add_metered_query(TokenBucket& meter, BucketTime cost, BucketTime now) {
+/// Charges a query to `meter`, and returns whether the earlier ones exceeded this filter's share of `rate`. A browser's
+/// queries may all reach one filter, so they fit however small its share is. Routers spread flows, so the query stands
+/// for one at each filter, unless `is_repetition` says that it only continues a flow.
+bool add_metered_query(TokenBucket& meter, uint32_t rate, uint32_t filters_in_use, BucketTime now,
+                       bool is_repetition = false) {
   constexpr int kBrowserQueryCountMax = 8;
+  const BucketTime cost = compute_cost(rate, filters_in_use);
   const BucketTime flood_debt = std::max(kFloodDebt, kBrowserQueryCountMax * cost);
   const bool is_flooded = meter.get_debt(now) > flood_debt;
-  meter.try_take(now, cost, flood_debt + std::max(kBucketSecond, 2 * cost));
+  meter.try_take(now, is_repetition ? cost / filters_in_use : cost, flood_debt + std::max(kBucketSecond, 2 * cost));
   return is_flooded;
 }
 
@@ -74,10 +77,7 @@ void QueryResponder::begin_batch(const BatchContext& context) {
 bool QueryResponder::try_answer_at_port(Candidate& candidate, bool is_contended) {
   const Packet& query = *candidate.packet;
   const BucketTime now = to_bucket_time(now_);
-  const uint32_t port_flood_rate = candidate.service->port_flood_rate;
-  const bool exceeds_port_flood_rate =
-      port_flood_rate != 0 && add_metered_query(cache_.ports.find_meter(get_server(query)),
-                                                compute_cost(port_flood_rate, filters_in_use_), now);
+  const bool exceeds_port_flood_rate = candidate.service->port_flood_rate != 0 && add_port_query(candidate);
   if (!is_contended && !is_active_ && !exceeds_port_flood_rate && candidate.load_level < kMeteredLoadLevel)
     return false;
   const uint32_t flood_rate = find_flood_rate(candidate);
@@ -103,6 +103,17 @@ bool QueryResponder::try_answer_at_port(Candidate& candidate, bool is_contended)
     candidate.query_state = QueryState::kBesideAnswers;
   }
   return false;
+}
+
+bool QueryResponder::add_port_query(const Candidate& candidate) {
+  const FlowCache::Time time = FlowCache::to_time(now_);
+  bool is_repetition = false;
+  if (candidate.load_level < kLoadLevelMax) {  // A heavy flood would only evict the other ports' flows.
+    is_repetition = cache_.recent_flows.find_value(candidate.flow_hash, time).has_value();
+    cache_.recent_flows.insert_pair(candidate.flow_hash, time, 0);
+  }
+  return add_metered_query(cache_.ports.find_meter(get_server(*candidate.packet)), candidate.service->port_flood_rate,
+                           filters_in_use_, to_bucket_time(now_), is_repetition);
 }
 
 bool QueryResponder::has_fresh_reply(const Candidate& candidate) const {
@@ -231,10 +242,13 @@ std::optional<Reason> QueryResponder::answer_query(const Candidate& candidate, F
 
 bool QueryResponder::may_have_server_cookie(const Candidate& candidate, FloodedPort& port) const {
   const uint32_t rate = candidate.service->port_flood_rate != 0 ? candidate.service->port_flood_rate : candidate.rate;
-  // In a flood of replayed cookies, only a flow that has just reached the server counts.
-  return !add_metered_query(port.foreign_cookies, compute_cost(rate, filters_in_use_), to_bucket_time(now_)) ||
-         candidate.flow.may_have_entry() ||
-         state_.admitted_queries.find_value(candidate.flow_hash, FlowCache::to_time(now_));
+  const BucketTime now = to_bucket_time(now_);
+  if (!add_metered_query(port.foreign_cookies, rate, filters_in_use_, now)) return true;
+  // In a flood of replayed cookies, only a flow that has just reached the server counts. A flood of such flows would
+  // renew its own evidence.
+  return (candidate.flow.may_have_entry() ||
+          state_.admitted_queries.find_value(candidate.flow_hash, FlowCache::to_time(now_))) &&
+         !add_metered_query(port.admitted_flow_cookies, rate, filters_in_use_, now);
 }
 
 bool QueryResponder::may_need_server_cookie(const Candidate& candidate) const {

@@ -71,6 +71,8 @@ class QueryResponder {
   /// Charges the query to the port, which bears `flood_rate` of them. Returns whether the port is flooded. `is_busy`
   /// says that its service may be.
   bool add_offered_query(const Candidate& candidate, FloodedPort& port, uint32_t flood_rate, bool is_busy) const;
+  /// Counts the query, and returns whether its port exceeds its service's `port_flood_rate`, which is not 0.
+  bool add_port_query(const Candidate& candidate);
   bool has_fresh_reply(const Candidate& candidate) const;
   /// Returns whether the server has recently answered a probe like the query.
   bool has_recent_answer(const Candidate& candidate) const;

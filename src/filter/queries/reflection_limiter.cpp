@@ -29,10 +29,11 @@ TokenBucket& ReflectionLimiter::find_bucket(const Address& address, int ipv4_len
   return buckets_[reduce_to_range(hash_(prefix, kind), buckets_.size())];
 }
 
-bool ReflectionLimiter::add_pair_query(const Reply& reply, BucketTime now) {
-  const uint64_t prefix = reply.destination.is_ipv4() ? reply.destination.low : reply.destination.high;
-  const uint64_t hash = hash_(std::array{prefix, reply.server.address.high, reply.server.address.low,
-                                         uint64_t{reply.server.port} * 2 + static_cast<int>(reply.is_verified)});
+bool ReflectionLimiter::add_pair_query(const TokenBucket& destination, const Endpoint& server, BucketTime now) {
+  if (destination.get_debt(now) <= kDestinationTolerance / 2) return false;
+  const auto destination_index = static_cast<uint64_t>(&destination - &buckets_[0]);
+  const uint64_t hash =
+      hash_(std::array{server.address.high, server.address.low, destination_index << 16 | server.port});
   TokenBucket& bucket = pair_buckets_[reduce_to_range(hash, pair_buckets_.size())];
   const bool exceeds_rate = bucket.get_debt(now) > kPairTolerance;
   // Refused queries count too, so a flood stays above the tolerance.
@@ -46,10 +47,11 @@ ReflectionLimiter::Result ReflectionLimiter::charge_reply(const Reply& reply, To
   // Spoofed queries cannot spend the buckets of verified ones.
   TokenBucket& address_bucket = find_bucket(reply.destination, 32, 64, reply.is_verified);
   TokenBucket& network_bucket = find_bucket(reply.destination, 24, 48, reply.is_verified);
-  const BucketTime debt = std::max(address_bucket.get_debt(now), network_bucket.get_debt(now));
-  const bool exceeds_pair_rate = debt > kDestinationTolerance / 2 && add_pair_query(reply, now);
-  if (debt > kDestinationTolerance) {
-    return exceeds_pair_rate ? Result::kDestinationLimit : Result::kDestinationLimitByOtherPorts;
+  const bool exceeds_address_rate = add_pair_query(address_bucket, reply.server, now);
+  const bool exceeds_network_rate = add_pair_query(network_bucket, reply.server, now);
+  if (std::max(address_bucket.get_debt(now), network_bucket.get_debt(now)) > kDestinationTolerance) {
+    return exceeds_address_rate || exceeds_network_rate ? Result::kDestinationLimit
+                                                        : Result::kDestinationLimitByOtherPorts;
   }
   const BucketTime site_cost = compute_cost(limits.query_reply_bytes_per_second, filters_in_use, reply.size);
   // A heavy port keeps its bucket in debt, also while its replies are refused.

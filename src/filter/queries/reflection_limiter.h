@@ -15,7 +15,7 @@ class ReflectionLimiter {
   enum class Result : uint8_t {
     kAllowed,
     kDestinationLimit,
-    kDestinationLimitByOtherPorts,  ///< The destination's address sends this port no more queries than a browser does.
+    kDestinationLimitByOtherPorts,  ///< The address or network sends this port no more queries than a browser does.
     kSiteLimit,
   };
 
@@ -39,8 +39,9 @@ class ReflectionLimiter {
 
  private:
   TokenBucket& find_bucket(const Address& address, int ipv4_length, int ipv6_length, bool is_verified) const;
-  /// Counts a query, and returns whether its address exceeds a browser's rate at its port.
-  bool add_pair_query(const Reply& reply, BucketTime now);
+  /// Counts a query if `destination`, the bucket of its address or network, is near its limit. Returns whether that
+  /// destination then exceeds a browser's rate at the port of `server`.
+  bool add_pair_query(const TokenBucket& destination, const Endpoint& server, BucketTime now);
 
   const KeyedHash& hash_;
   HugeArray<TokenBucket> buckets_{size_t{1} << 18};

@@ -11,6 +11,8 @@ using soft_state::Context;
 
 /// While new flows are streamed, each must reach the other filters within its client's round trip.
 constexpr std::chrono::milliseconds kStreamingInterval{1};
+/// A probe's token expires within this time.
+constexpr std::chrono::seconds kProbeReplyDelayMax{8};
 constexpr std::array kHintKindNames{"expected_reply", "active_flow", "provisional_flow", "challenge_answer",
                                     "first_fragment"};
 
@@ -55,7 +57,7 @@ void FilterSoftState::handle_message(NodeId source, const soft_state::Message& m
   } else if (const auto* echo = std::get_if<soft_state::FragmentEcho>(&message)) {
     fragment_exchange_.handle_echo(source, *echo, context.now);
   } else if (const auto* time = std::get_if<soft_state::SourceReportTime>(&message)) {
-    delay_detectors_.at(source).record_message(time->send_time, context.now);
+    delay_detectors_.at(source).record_message(time->send_time, context.now, kProbeReplyDelayMax);
   } else if (const auto* probe_replies = std::get_if<soft_state::ProbeReplyList>(&message)) {
     if (context.rules == nullptr) return;
     for (const ProbeReply& probe_reply : probe_replies->replies) {

@@ -232,8 +232,9 @@ void TrackerWorker::process_payloads(std::span<const ByteView> payloads, const B
   const auto restored =
       shedder_.is_active() ? shedder_.finish_batch(summaries) : std::span<const tracker::FlowSummary>();
   if (!is_mirror_outdated_) queue_expected_replies(intake_.get_requests(), view.now);
-  intake_.get_probe_reply_collector().take_replies(view.now, [this](const ProbeReply& reply) {
-    if (!is_mirror_outdated_ && hint_queues_.probe_replies.push(reply)) hint_queues_.wakeup.notify();
+  intake_.get_probe_reply_collector().take_replies(view.now, [&](const ProbeReply& reply) {
+    // After a stall, a reply's age is unknown. Filters repeat the probe.
+    if (view.now >= late_until_ && hint_queues_.probe_replies.push(reply)) hint_queues_.wakeup.notify();
   });
   queue_source_notices(intake_.get_source_notices());
   for (const SessionKey& key : intake_.get_fragment_senders()) fragment_senders_.record_session(key);

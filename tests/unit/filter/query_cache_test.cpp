@@ -437,6 +437,33 @@ TEST(QueryCache, AbsorbsAFloodOfReplayedCookies) {
   EXPECT_EQ(site.reason_counts[Reason::kChallenged], 20'000);
 }
 
+TEST(QueryCache, AbsorbsACookieThatOneFlowReplays) {
+  QuerySite site("[[server]]\naddress = '203.0.113.10'\nservices = ['udp/27015:goldsrc']");
+  for (int index = 0; index < 5000; ++index, site.context.now += 2ms) {
+    site.table.set_clock({Tick{static_cast<uint32_t>(site.context.now.time_since_epoch() / kTickDuration)}});
+    site.send_query(kBrowser, kInfoRequest + "COOK");
+  }
+  EXPECT_LT(site.reason_counts[Reason::kQuery], 100);
+}
+
+TEST(QueryCache, PassesNoFloodFromOneNetworkToTheServer) {
+  QuerySite site;
+  site.flood_interval = 2ms;
+  site.server_name = std::string(1000, 'x');
+  const auto get_source = [](uint32_t number) { return Address::from_ipv4(0xc6120000 + number % 256); };
+  site.send_flood(kGetInfo, 5s, get_source);
+  site.send_flood(kGetInfo, 5s, get_source);
+  EXPECT_GT(site.reason_counts[Reason::kReflectionLimit], 1000);
+  EXPECT_EQ(site.reason_counts[Reason::kQuery], 0);
+}
+
+TEST(QueryCache, CountsTheQueriesOfOneFlowOnceForTheSite) {
+  QuerySite site("[[server]]\naddress = '203.0.113.10'\nservices = ['udp/27015:quake3']");
+  site.context.filters_in_use = 16;
+  for (int index = 0; index < 100; ++index, site.context.now += 250ms) site.send_query(kBrowser, kGetInfo);
+  EXPECT_EQ(site.reason_counts[Reason::kQuery], 100);
+}
+
 TEST(QueryCache, LeavesTheBrowsersOfAQuietGoldSrcServerToIt) {
   QuerySite site("[[server]]\naddress = '203.0.113.10'\nservices = ['udp/27015:goldsrc']");
   site.context.filters_in_use = 16;

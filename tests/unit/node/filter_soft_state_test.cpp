@@ -55,9 +55,11 @@ TEST(FilterSoftState, DatesAProbeReplyByItsTrackersClock) {
       filter::ProbeToken::compute(test.state.query_cache.probe_key.get_keys().current, key, epoch, 0).get_source(true);
   const ProbeReply reply{{source.address, filter::kServer, source.port, filter::kGamePort}, {255, 255, 255, 255, 'I'}};
   soft_state.handle_message(3, SourceReportTime{Instant(7s)}, context);
-  const Instant send_time = context.now + 1s;
-  context.now += 4s;
+  const Instant send_time = context.now + 3s;
+  context.now += 1400ms;
   soft_state.handle_message(3, SourceReportTime{Instant(8s)}, context);
+  context.now = send_time + 3s;
+  soft_state.handle_message(3, SourceReportTime{Instant(10s)}, context);
   soft_state.handle_message(3, ProbeReplyList{{reply}}, context);
   const filter::ReplyCache::Slot* slot = test.state.query_cache.replies.find_slot(key);
   ASSERT_NE(slot, nullptr);
