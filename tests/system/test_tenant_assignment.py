@@ -73,6 +73,16 @@ def test_the_next_tenant_sees_no_player_who_joins_during_the_assignment(site: Cu
     assert site.fetch_json("servers/game", green_token, node="filter-2")["tenant"] == "green"
     assert not red_clients & list_clients(site, green_token)
 
+    # A longer class gives every session a new value, without a packet.
+    server = describe_game_server("green")
+    server["addresses"][0]["services"] = [f"tcp/{SERVER_PORT}@long"]
+    site.put_servers(server)
+    path = f"{SESSIONS_PATH}?limit=1000"
+    wait_until(
+        lambda: {item["timeout_class"] for item in site.fetch_json(path, node="filter-2")["sessions"]} == {"long"}
+    )
+    assert red_clients & list_clients(site, green_token) == set()
+
 
 def test_an_assignment_at_an_outdated_node_hides_no_later_session(site: CustomerSite, tmp_path: Path) -> None:
     pid = site.cluster.processes["filter-1"].pid

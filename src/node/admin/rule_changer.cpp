@@ -1,5 +1,7 @@
 #include "node/admin/rule_changer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ctime>
 
 #include "io/clock.h"
@@ -79,7 +81,14 @@ ChangeResult RuleChanger::submit_request(ChangeRequest request, bool may_be_repe
     ChangeResult result = send_to_primary(request, response);
     if (result.status == ChangeStatus::kCheckOutdated && read_clock() < deadline - kRecheckTimeMin) continue;
     require_change_success(result);
-    if (edit != nullptr && !edit->former_flows.empty()) wait_until_new_sessions_are_visible(api_);
+    if (edit == nullptr || edit->former_flows.empty()) return result;
+    try {
+      record_joined_flows(api_, *edit, memory);
+    } catch (const std::exception& error) {  // The assignment is active, and a repeated request would scan nothing.
+      spdlog::warn("the sessions that started during the assignment of version {} are not recorded: {}", result.version,
+                   error.what());
+    }
+    wait_until_new_sessions_are_visible(api_);
     return result;
   }
 }

@@ -30,6 +30,12 @@ std::vector<rules::Server> list_assigned_servers(const rules::Spec& spec, const 
   }
 }
 
+bool is_flow_of(const rules::Spec& spec, const rules::Customer& customer, const SessionKey& key) {
+  return std::ranges::any_of(find_servers(spec, key.server), [&](const rules::Server& server) {
+    return server.name == customer.server_name && SelectedServer{.entries = {&server}}.has_flow(key);
+  });
+}
+
 /// Returns a test of whether the primary has established or refreshed a session after `time`, in seconds since 1970.
 std::function<bool(const SessionEntry&)> make_activity_test(WorkerContext& context, int64_t time) {
   replication::ReplicatedState state;
@@ -96,8 +102,38 @@ void record_imported_flows(AdminApi& api, std::span<const SessionEntry> entries,
   rules::ServerEdit edit;
   for (const auto& [name, hashes] : hashes_by_name) edit.imported_flows[name] = rules::make_flow_filter(hashes);
   RuleChanger(api).submit_request(
-      {.id = rules::draw_request_id(), .author = "sessions import", .is_confirmed = true, .operation = std::move(edit)},
+      {.id = rules::draw_request_id(), .author = "seawall", .is_confirmed = true, .operation = std::move(edit)},
       /*may_be_repeated=*/false, memory, nullptr);
+}
+
+void record_joined_flows(AdminApi& api, const rules::ServerEdit& edit, MemoryReservation& memory) {
+  wait_for_current_rules(api, /*ignores_pending_set=*/true);
+  const auto rule_set = api.get_context().get_rules();
+  const rules::Spec& spec = rule_set->get_spec();
+  // For each server, the ports of its last assignment have this time.
+  std::multimap<Address, std::pair<const rules::Customer*, int64_t>> customers_by_address;
+  for (const rules::Server& server : spec.servers) {
+    const rules::Customer* customer =
+        edit.former_flows.contains(server.name) ? find_customer(spec, server.name) : nullptr;
+    if (customer == nullptr) continue;
+    int64_t time = customer->assignment_time;
+    for (const rules::LaterAssignment& later : customer->later_assignments) time = std::max(time, later.time);
+    customers_by_address.emplace(server.address, std::pair{customer, time});
+  }
+  if (customers_by_address.empty()) return;
+  std::vector<SessionEntry> joined;
+  const SessionSelector selector{.server = {customers_by_address.begin()->first, customers_by_address.rbegin()->first}};
+  scan_sessions(api, selector, [&](std::span<const SessionEntry> entries, double /*fraction*/) {
+    for (const SessionEntry& entry : entries) {
+      for (auto [item, end] = customers_by_address.equal_range(entry.key.server); item != end; ++item) {
+        const auto [customer, time] = item->second;
+        if (get_assignment_time(*customer, entry.key) == time && !is_former_flow(*customer, entry.key) &&
+            is_flow_of(spec, *customer, entry.key))
+          joined.push_back(entry);
+      }
+    }
+  });
+  if (!joined.empty()) record_imported_flows(api, joined, /*export_time=*/0, memory);
 }
 
 void wait_until_new_sessions_are_visible(AdminApi& api) {
@@ -115,7 +151,7 @@ std::function<bool(const SessionEntry&)> make_ownership_test(AdminApi& api, cons
     tests_by_time.emplace(later.time, make_activity_test(api.get_context(), later.time));
   return [&api, &customer, tests_by_time = std::move(tests_by_time),
           continued = std::optional<traffic::FlowHashes>()](const SessionEntry& entry) mutable {
-    // The flow filters lack the sessions that started between the scan and the assignment.
+    // Until record_joined_flows, the filters lack the sessions that started between the scan and the assignment.
     if (!is_former_flow(customer, entry.key)) return tests_by_time.at(get_assignment_time(customer, entry.key))(entry);
     if (!continued) continued = traffic::fetch_continued_flows(api, customer);
     return continued->contains(rules::hash_flow(entry.key));

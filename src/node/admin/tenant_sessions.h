@@ -18,6 +18,10 @@ void record_former_flows(AdminApi& api, rules::ServerEdit& edit);
 void record_imported_flows(AdminApi& api, std::span<const SessionEntry> entries, int64_t export_time,
                            MemoryReservation& memory);
 
+/// Call it once `edit` is active. Records in the rule set the sessions that have started on its assigned ports since
+/// record_former_flows. Throws HttpError if the scan or the change fails.
+void record_joined_flows(AdminApi& api, const rules::ServerEdit& edit, MemoryReservation& memory);
+
 /// Call it after an assignment, without a lock. It sleeps for up to 1.7 s, until a new session passes the test below.
 void wait_until_new_sessions_are_visible(AdminApi& api);
 

@@ -538,7 +538,7 @@ void RuleEditor::apply_operation(const ServerEdit& edit, Attempt& attempt) {
   append_texts(customer_plan.notes, attempt.result.notes);
   attempt.record.summary =
       plan.servers_by_address.empty()
-          ? (edit.imported_flows.empty() ? "changed the tenant of " : "imported earlier sessions of ") +
+          ? (edit.imported_flows.empty() ? "changed the tenant of " : "recorded earlier sessions of ") +
                 summarize_customers(customer_plan)
           : summarize_plan(plan, needs_session_check(attempt.request.operation, spec_));
   if (is_large_share(plan.replaced_servers.size(), spec_.servers.size())) log_.bulk_version = attempt.record.version;
