@@ -6,7 +6,8 @@
 
 **Cause:** `find_feed_hazards` compares the union of all URLs, and the set does not record which URL gave a prefix.
 
-**Fix:** The fetcher applies the rule for a replaced list to each part: one that has none of the listed prefixes needs a confirmation if the list loses over 20 prefixes.
+**Fix:** The fetcher applies the rule for a replaced list to each part: one that is a single new prefix needs a confirmation if the list loses over 20 prefixes.
+At first that applied to any part without a listed prefix, and a model tester showed that a small rotating URL then stopped every refresh of a shrinking list.
 That minimum spares a URL with one changing address beside a list that varies a little. A size per URL in the rule set was rejected, because it needs a new format.
 
 **Not covered:** A URL that had about 20 prefixes or fewer, or a message that names a listed address.

@@ -57,6 +57,15 @@ def test_refreshes_reach_the_filters_also_after_a_failover(cluster, feed):
     wait_until(lambda: network.is_forwarded(nodes["filter-1"], CLIENT_PORT))
 
 
+def test_a_small_rotating_url_stops_no_update_of_a_shrinking_list(cluster, feed):
+    with run_feed_server() as other:
+        other.body = "192.0.2.1\n192.0.2.3\n"
+        push_feed(cluster, f'url = ["{feed.url}", "{other.url}"]')
+        feed.body, other.body = format_hosts(70), "192.0.2.5\n192.0.2.7\n"
+        cluster.run("rules", "update-list", "feed")
+    assert get_feed_state(cluster)["prefix_count"] == 72
+
+
 def test_a_bare_address_at_one_of_two_urls_needs_confirmation(cluster, feed):
     with run_feed_server() as other_feed:
         other_feed.body = format_hosts(400).replace("198.18.", "198.19.")

@@ -47,7 +47,7 @@ std::vector<Prefix> fetch_feed(const std::string& name, const rules::Feed& feed,
       if (part.empty() && is_checked) throw Error("the result is empty");
       if (std::ranges::any_of(part, [&](const Prefix& prefix) { return std::ranges::binary_search(listed, prefix); })) {
         ++kept_part_count;
-      } else {
+      } else if (part.size() == 1) {
         replaced_part_name = part_name;
       }
       prefixes.insert(prefixes.end(), part.begin(), part.end());

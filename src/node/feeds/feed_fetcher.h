@@ -30,7 +30,7 @@ struct FetchOptions {
 };
 
 /// Returns the sorted prefixes of the feed `name`. Throws an Error if a part fails, if all have no prefix, or if one
-/// has none, or none of `listed_prefixes` while the list shrinks, unless `is_confirmed` or the feed allows any change.
+/// has none, or a single new one while the list shrinks, unless `is_confirmed` or the feed allows any change.
 /// The text omits the path and the credentials of a URL.
 std::vector<Prefix> fetch_feed(const std::string& name, const rules::Feed& feed, const FetchOptions& options);
 
