@@ -1,0 +1,11 @@
+# A tracker that stalls every second empties the query cache
+
+**Found by:** a model tester, on commit 113b0d4f, with a loopback cluster of three filters and a mock router and server.
+
+**Promise:** Filters answer a flood from the cache (docs/query-cache.md).
+
+**Symptom:** With a static mirror to a tracker that was paused for 260 ms in every 800 ms, 0 of 20 joins and browsers were answered (2 of 2 runs).
+
+**Cause:** The tracker reports no reply to a probe for 1 s after each stall of over 200 ms.
+
+**Controls:** 20 of 20 with pauses of 120 ms, and on 1b26e35c and 503db637.
