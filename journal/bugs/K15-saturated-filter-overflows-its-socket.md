@@ -15,7 +15,7 @@ level still counted and classified packets while the queue overflowed.
 | `ReceiveBufferSizer` doubles a filter's buffer while a socket receives more than its size in 0.2 s | The small copy's queue held 400 to 500 ms |
 | `kOverflowing` classifies no join once the backlog has grown to 100 ms | Counting addresses took 7% of the worker, and classifying their packets about as much |
 | The key filter's cells are loaded in a loop of their own, after the prefetches | 14.1 and 12.6% of the worker before, 8.3 and 9.9% after. A model took 9 instead of 16 ns per key in two runs, and the same time in a third. |
-| At the level before, sessions' packets cancel the misses of their address | The failed joins of `tail-latency` were at the most popular servers, which counted as flooded there |
+| At the level before, sessions' packets cancel the misses of their address | The slowest joins of `tail-latency` were mostly at the most popular servers, which counted as flooded there |
 
 `tail-latency` at full size on family 25, alternating, with fresh seeds:
 

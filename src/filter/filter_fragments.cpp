@@ -33,6 +33,8 @@ std::span<const Verdict> Filter::hold_fragments(const BatchContext& context) {
     FragmentSummary summary = buffer.hash_fragment(source, destination, batch_.get_destination_port(index));
     summary.is_first = batch_.headers[index].fragment == Fragment::kFirst;
     summary.reason = batch_.verdicts[index].reason;
+    summary.has_allowed_source =
+        !summary.is_first && context.rules != nullptr && find_source_allow_rule(batch_, index, *context.rules);
     summary.is_overloaded = context.overload_level != OverloadLevel::kNone;
     return summary;
   };
@@ -181,7 +183,8 @@ Verdict Filter::charge_group(const FragmentGroup& group, const BatchContext& con
                                                                                            : Reason::kSessionCap};
   }
   if (first.verdict.reason != Reason::kAllowRule) {
-    return {admission_.admit_later_fragments(packet, group.later_fragment_count, first.verdict.reason)};
+    return {
+        admission_.admit_later_fragments(packet, group.later_fragment_count, first.verdict.reason, first.server_port)};
   }
   const uint16_t rule_index = first.verdict.rule_index;
   if (rule_index == Verdict::kNoRule) return first.verdict;

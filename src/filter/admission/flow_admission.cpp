@@ -486,8 +486,17 @@ bool FlowAdmission::meter_packets(const Packet& packet, const rules::ServerLimit
          meter.measure(hash, packet.ip_length, get_flow_limits(), now_, count) != FlowRate::kNormal;
 }
 
+bool FlowAdmission::add_fragment_demand(const Packet& packet, const rules::ServerRef& server, uint16_t server_port) {
+  const Transport transport = packet.protocol == kProtocolTcp ? Transport::kTcp : Transport::kUdp;
+  const uint64_t hash = state_.flow_hash(server.index, server.policy->find_service(transport, server_port).get_code());
+  TokenBucket& demand = fragment_demands_[hash % fragment_demands_.size()];
+  demand.try_take(now_, kBucketSecond / 10, kBucketSecond);
+  return demand.get_debt(now_) <= kBucketSecond / 2;
+}
+
 // Anyone can forge a weak session and then send fragments from its address, so heavy and weak addresses rank lower.
-Reason FlowAdmission::admit_later_fragments(const Packet& packet, uint32_t count, Reason first_reason) {
+Reason FlowAdmission::admit_later_fragments(const Packet& packet, uint32_t count, Reason first_reason,
+                                            uint16_t server_port) {
   if (count == 0) return Reason::kFragment;
   const rules::ServerRef server = rules_->find_server(packet.destination);
   const rules::ServerLimits& limits = *server.policy->limits;
@@ -503,8 +512,15 @@ Reason FlowAdmission::admit_later_fragments(const Packet& packet, uint32_t count
   const bool may_borrow = first_reason == Reason::kFragment || first_reason == Reason::kProvisional ||
                           first_reason == Reason::kActiveFlow || first_reason == Reason::kExpectedReply;
   const BucketTime debt = may_borrow ? limit.get_debt() : limit.get_equal_share_debt();
-  const int lead = static_cast<int>(Rank::kOverAllowance) - static_cast<int>(rank);
-  if (debt > SiteLimit::kBurstDebt + lead * (SiteLimit::kDebtMax - SiteLimit::kBurstDebt) / 5) {
+  const auto get_lead = [](Rank other) {
+    return 2 * (static_cast<int>(Rank::kOverAllowance) - static_cast<int>(other));
+  };
+  int lead = get_lead(rank);
+  // A flood can earn Rank::kRetry, but cannot make its service quiet.
+  if (server_port != 0 && add_fragment_demand(packet, server, server_port) && rank != Rank::kOverAllowance) {
+    lead = std::max(lead, get_lead(Rank::kRetry) + 1);
+  }
+  if (debt > SiteLimit::kBurstDebt + lead * (SiteLimit::kDebtMax - SiteLimit::kBurstDebt) / 10) {
     return Reason::kFragmentBudget;
   }
   if (!charger_.try_charge_site(rank, count, count * packet.ip_length)) return Reason::kSiteBudget;

@@ -32,9 +32,9 @@ class FlowAdmission {
   /// Sets the reason of each candidate.
   void classify_candidates(std::span<Candidate> candidates);
 
-  /// Charges `count` later fragments like `packet` to the fragment limit, all or none. `first_reason` is that of their
-  /// first fragment, or kFragment if this filter lacks it.
-  Reason admit_later_fragments(const Packet& packet, uint32_t count, Reason first_reason);
+  /// Charges `count` later fragments like `packet` to the fragment limit, all or none. `first_reason` and
+  /// `server_port` are those of their first fragment, or kFragment and 0 if this filter lacks it.
+  Reason admit_later_fragments(const Packet& packet, uint32_t count, Reason first_reason, uint16_t server_port);
 
   /// Returns the admissions and challenge answers since the last call of clear_new_flows, which each
   /// batch needs.
@@ -111,6 +111,8 @@ class FlowAdmission {
   /// Meters `count` packets like `packet` under `hash`. Returns whether that flow or address exceeds the guaranteed
   /// rate of `limits`.
   bool meter_packets(const Packet& packet, const rules::ServerLimits& limits, uint64_t hash, uint32_t count = 1);
+  /// Counts a fragmented datagram. Returns whether this worker gets under 10 of them per second for its service.
+  bool add_fragment_demand(const Packet& packet, const rules::ServerRef& server, uint16_t server_port);
   Reason admit_icmp(Candidate& candidate);
 
   RefusalCache refusal_cache_;
@@ -118,6 +120,7 @@ class FlowAdmission {
   BudgetCharger charger_;
   QueryResponder query_responder_{state_, charger_};
   JoinSampler join_sampler_;
+  std::vector<TokenBucket> fragment_demands_ = std::vector<TokenBucket>(16384);  ///< By a hash of the service.
   SampleCountdown countdown_;
   const rules::RuleSet* rules_ = nullptr;
   SourceGate::Batch source_batch_;

@@ -473,6 +473,7 @@ FragmentBuffer::Charge FragmentBuffer::charge_datagram(const FragmentSummary& su
   if (budget == nullptr) return {Charge::Outcome::kAccepted, part};
   DatagramBudget::Priority priority = has_free_datagram ? DatagramBudget::kKnownFlow : DatagramBudget::kFirstAttempt;
   if (summary.is_first) priority = get_priority(summary.reason);
+  if (summary.has_allowed_source) priority = DatagramBudget::kAllowedOrExpected;
   if (part != kUnknownAddress) priority = DatagramBudget::kFirstAttempt;
   if (!budget->try_charge_datagram(summary.target, priority, now)) return {Charge::Outcome::kRefused};
   return {Charge::Outcome::kAccepted, part, budget};

@@ -39,6 +39,7 @@ struct FragmentSummary {
   /// While the calling worker is overloaded, addresses without a session get fewer new datagrams.
   bool is_overloaded = false;
   bool is_at_other_filter = false;
+  bool has_allowed_source = false;  ///< Of a later fragment: an allow rule names its source.
 };
 
 /// A notice, and the filter that sent it or is to receive it. One without `filter` goes to all.

@@ -10,6 +10,17 @@ namespace seawall::filter {
 using rules::HeaderScreen;
 using rules::RuleBits;
 
+std::optional<uint32_t> find_source_allow_rule(const PacketBatch& batch, size_t index, const rules::RuleSet& rules) {
+  const HeaderScreen& screen = rules.get_header_screen();
+  if ((screen.get_allow_bits() & screen.get_other_address_bits().source) == 0 ||
+      !rules.get_other_rules().get_sources().may_contain(batch.get_addresses(index).first)) {
+    return std::nullopt;
+  }
+  Packet packet{};
+  parse_datagram(batch.datagrams[index], packet);
+  return rules.find_source_allow_rule(packet);
+}
+
 void AllowedPacketSelector::update_protocol_masks(const rules::RuleSet& rules) {
   if (std::exchange(rule_version_, rules.get_version()) == rules.get_version()) return;
   // The rules with a condition on the source are excluded by that address.
@@ -80,7 +91,12 @@ void AllowedPacketSelector::update_protocol_masks(const rules::RuleSet& rules) {
   for (const size_t index : candidates) {
     const PacketHeader& header = batch_.headers[index];
     rule_keys_[index] = 0;
-    if (!header.is_valid() || header.fragment == Fragment::kLater) continue;
+    if (!header.is_valid()) continue;
+    if (header.fragment == Fragment::kLater) {
+      if (const auto rule_index = find_source_allow_rule(batch_, index, rules))
+        rule_keys_[index] = hash_rule(*rule_index);
+      continue;
+    }
     if (const RuleBits bits = rule_bits_[index] & certain_bits; bits != 0 && header.kind <= HeaderScreen::kUdpKind) {
       rule_keys_[index] = hash_rule(screen.get_rule_index(std::countr_zero(bits)));
     } else if (Packet& packet = packets_[parsed_indexes.size()];
@@ -107,7 +123,7 @@ uint64_t AllowedPacketSelector::find_rule_key(size_t index) {
   const auto [source, destination] = batch_.get_addresses(index);
   const uint64_t pair_hash = state_.address_index.hash_pair(source, destination);
   FragmentPair& pair = fragment_pairs_[pair_hash % fragment_pairs_.size()];
-  if (header.fragment == Fragment::kLater) return pair.pair_hash == pair_hash ? pair.rule_key : 0;
+  if (header.fragment == Fragment::kLater) return pair.pair_hash == pair_hash ? pair.rule_key : rule_key;
   if (rule_key != 0) pair = {pair_hash, rule_key};
   return rule_key;
 }

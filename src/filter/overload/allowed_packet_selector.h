@@ -10,6 +10,9 @@
 
 namespace seawall::filter {
 
+/// Returns RuleSet::find_source_allow_rule for the later fragment at `index`. Most of a flood costs one bitmap test.
+std::optional<uint32_t> find_source_allow_rule(const PacketBatch& batch, size_t index, const rules::RuleSet& rules);
+
 /// The first stage of the LoadShedder. It selects the misses that an allow rule matches, so that no other flood
 /// causes them to be shed.
 ///
@@ -37,9 +40,9 @@ class AllowedPacketSelector {
   void update_protocol_masks(const rules::RuleSet& rules);
   /// Sets `rule_bits_`, and returns the misses that neither their headers nor the bitmaps of addresses exclude.
   IndexList find_candidates(const rules::RuleSet& rules);
-  /// Sets `rule_keys_` of the `candidates` that are no later fragments.
+  /// Sets `rule_keys_` of the `candidates`. A later fragment matches only by its source.
   void match_candidates(const IndexList& candidates, const rules::RuleSet& rules);
-  /// Returns the packet's element of `rule_keys_`, or for a later fragment that of its address pair's first one.
+  /// Returns the packet's element of `rule_keys_`, or for a later fragment that of a known first one.
   uint64_t find_rule_key(size_t index);
   void halve_counts(Instant now);
   bool select_fairly(size_t index, uint64_t rule_key);

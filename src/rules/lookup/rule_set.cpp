@@ -62,13 +62,26 @@ RuleSet::RuleSet(Spec spec, const RuleSet* previous)
   }
 }
 
+static bool may_allow_protocol(const Rule& rule, uint8_t protocol) {
+  const auto has_protocol = [&](const Range& range) { return range.contains(protocol); };
+  return rule.action == Action::kAllow &&
+         (rule.match.protocols.empty() || std::ranges::any_of(rule.match.protocols, has_protocol));
+}
+
 bool RuleSet::may_allow_flow(const Packet& packet) const {
-  return other_rules_.visit_endpoint_matches(packet, [&](uint32_t rule_index) {
+  return other_rules_.visit_endpoint_matches(
+      packet, [&](uint32_t rule_index) { return may_allow_protocol(spec_.rules[rule_index], packet.protocol); });
+}
+
+std::optional<uint32_t> RuleSet::find_source_allow_rule(const Packet& packet) const {
+  std::optional<uint32_t> found;
+  other_rules_.visit_endpoint_matches(packet, [&](uint32_t rule_index) {
     const Rule& rule = spec_.rules[rule_index];
-    const auto has_protocol = [&](const Range& range) { return range.contains(packet.protocol); };
-    return rule.action == Action::kAllow &&
-           (rule.match.protocols.empty() || std::ranges::any_of(rule.match.protocols, has_protocol));
+    if (may_allow_protocol(rule, packet.protocol) && !rule.match.source.matches_all())
+      found = std::min(found.value_or(rule_index), rule_index);
+    return false;
   });
+  return found;
 }
 
 }  // namespace seawall::rules

@@ -102,6 +102,8 @@ class RuleSet {
   /// Returns whether an allow rule matches the addresses, ports and protocol of `packet`, whatever its other
   /// conditions.
   bool may_allow_flow(const Packet& packet) const;
+  /// For a later fragment: returns the first such rule that has a condition on the source. Its ports count as 0.
+  std::optional<uint32_t> find_source_allow_rule(const Packet& packet) const;
 
   /// find_block_rule and visit_rules in two steps, which is faster for a batch: screen all packets, then finish each
   /// with its screening.

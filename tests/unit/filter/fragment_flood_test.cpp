@@ -1,6 +1,4 @@
 // Fragment floods, at one filter and behind a router that sends first and later fragments to different filters.
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
 #include "tests/unit/filter/fragment_site.h"
@@ -246,14 +244,27 @@ TEST_F(RepeatedFragmentFlood, IsRefusedOnlyUnderAnOverload) {
   EXPECT_GT(site.counts[Reason::kUnrelatedFragment], 10'000);
 }
 
-// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
 TEST_F(RepeatedFragmentFlood, OfCompleteDatagramsLeavesOtherServices) {
   is_complete = true;
   interval = 100us;
   server_count = 1;
   send_flood(1s);
-  const int delivered_count = count_delivered_datagrams(0, 27'016);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delivered_count, 10), "delivered_count");
+  EXPECT_EQ(count_delivered_datagrams(0, 27'016), 10);
+}
+
+TEST(FloodOfLaterFragments, LeavesAnAllowedSourceWhoseFirstFragmentArrivesLast) {
+  FragmentSite site(1, "[[rule]]\naction = 'allow'\nsource = '98.0.0.1'");
+  site.nodes[0].test.context.overload_level = OverloadLevel::kModerate;
+  const PacketSpec allowed = make_udp(parse_address("98.0.0.1"), 5000);
+  for (uint32_t number = 1; number <= 20'000; ++number, site.advance_time(25us)) {
+    site.send_fragment(build_fragments(make_udp(make_spoofed_address(number), 1024), 1, 2, 64)[1]);
+    if (number % 1000 != 0) continue;
+    const std::vector<Bytes> fragments = build_fragments(allowed, number, 2, 64);
+    site.send_fragment(fragments[1]);
+    site.send_fragment(fragments[0]);
+  }
+  EXPECT_GT(site.counts[Reason::kUnrelatedFragment], 10'000);
+  EXPECT_EQ(site.count_complete_datagrams(allowed.source), 20);
 }
 
 TEST(FragmentsWithALowTtl, SpendNoBudget) {

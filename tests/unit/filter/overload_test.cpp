@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <functional>
 #include <set>
 
@@ -459,7 +457,6 @@ TEST_F(OverloadTest, ShedsAFloodThatOnlyResemblesAllowedPackets) {
   }
 }
 
-// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
 TEST_F(OverloadTest, ShedsNoLaterFragmentOfAnAllowedSourceBeforeItsFirstOne) {
   push_rules("[[rule]]\naction = 'allow'\nsource = '98.0.0.1'");
   const auto make_fragment = [](const Address& source) {
@@ -470,7 +467,7 @@ TEST_F(OverloadTest, ShedsNoLaterFragmentOfAnAllowedSourceBeforeItsFirstOne) {
     send_flood(2ms, [&](uint32_t number) { return make_fragment(make_spoofed_address(number)); });
     shed_count += get_reason(make_fragment(parse_address("98.0.0.1"))) == Reason::kOverload ? 1 : 0;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shed_count, 0), "shed_count");
+  EXPECT_EQ(shed_count, 0);
 }
 
 TEST_F(OverloadTest, AdmitsUnknownClientsOfTheFloodedServiceByTheirRetries) {
