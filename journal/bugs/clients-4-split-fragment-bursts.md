@@ -15,4 +15,7 @@ soft-state thread would carry their payload.
 
 **Test:** `SplitFragments.OfABurstStayWithinTheDistanceThatLinuxReassembles`, `AboveTheRateOfTheWindowAreOnlyDelayed`.
 
-**Cost:** One more notice per split IPv4 fragment, to one filter. A burst takes one round trip between filters per 48 fragments, or up to 100 ms beside a filter of f719d86.
+**Cost:** One more notice per split IPv4 fragment, to one filter. A burst takes one round trip between filters per 48 fragments.
+
+The first version also waited for a filter of f719d86, which acknowledges nothing. A model tester found that two windows then overflowed that filter's buffer at 10 MB/s from one address.
+A release to a filter that sends no echoes now counts as acknowledged when it is sent (`DoNotWaitForAFilterThatSendsNoEchoes`).

@@ -31,6 +31,7 @@ void FragmentExchange::repeat_lost_notices(NodeId filter, Instant now) {
 
 void FragmentExchange::handle_echo(NodeId source, const soft_state::FragmentEcho& echo, Instant now) {
   received_send_times_.at(source) = echo.send_time;
+  echo_times_.at(source) = now;
   if (start_time_ && std::max(*start_time_, echo.echoed_time) < now - kSilenceTimeout)
     late_echo_times_.at(source) = now;
 }
@@ -40,7 +41,12 @@ void FragmentExchange::send_reports(const soft_state::Context& context) {
   auto reports = std::exchange(repeated_releases_, {});
   for (const AddressedNotice& notice : buffer_.take_queued_notices()) {
     reports[notice.filter].notices.push_back(notice);
-    if (notice.is_release) sent_releases_.push_back({notice, context.now});
+    if (!notice.is_release) continue;
+    sent_releases_.push_back({notice, context.now});
+    // A filter without echoes acknowledges nothing, and waiting for it would only fill its buffer.
+    if (notice.filter && context.now >= echo_times_.at(*notice.filter) + 2 * kHeartbeatInterval) {
+      buffer_.receive_notices({&notice, 1});
+    }
   }
   while (!sent_releases_.empty() && (sent_releases_.size() > kRetainedReleaseCountMax ||
                                      sent_releases_.front().time + kReleaseRetention < context.now)) {

@@ -43,6 +43,7 @@ class FragmentExchange {
   std::array<Instant, kNodeCountMax> report_times_{};
   std::array<Instant, kNodeCountMax> received_send_times_{};  ///< Of each filter's last FragmentEcho, by its clock.
   std::array<Instant, kNodeCountMax> late_echo_times_{};  ///< When it last echoed a time older than kSilenceTimeout.
+  std::array<Instant, kNodeCountMax> echo_times_{};       ///< When its last FragmentEcho arrived.
   soft_state::NodeSet disconnected_nodes_;
   std::array<Instant, kNodeCountMax> repetition_times_{};  ///< Of the last repeat_lost_notices for each filter.
   /// The buffer erases a datagram when it has released its fragments, so it cannot repeat those notices.

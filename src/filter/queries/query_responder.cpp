@@ -181,8 +181,11 @@ void QueryResponder::send_due_probes(const Candidate& candidate, FloodedPort& po
     const bool has_cookie = slot != nullptr && probe.awaits_challenge.load(std::memory_order_relaxed) &&
                             slot->get_challenge_time() >= send_time && now_ < send_time + kProbeInterval;
     // Probes count towards the server's own limit. If it has reacted to one, no filter needs to repeat that soon.
-    const bool has_reaction = slot != nullptr && now_ < slot->get_write_time() + kProbeInterval;
+    // A challenge does not count for the flood's own query in a pause, which is its only chance of a reply.
     const bool is_paused = port.is_paused(now_, has_own_flood_rate);
+    const bool needs_answer = is_paused && match_query(query, candidate.packet->get_payload());
+    const bool has_reaction =
+        slot != nullptr && now_ < (needs_answer ? slot->get_answer_time() : slot->get_write_time()) + kProbeInterval;
     if (!has_cookie && (has_reaction || now_ < send_time + (is_paused ? kPausedProbeInterval : kProbeInterval)))
       continue;
     if (charger_.charge_attempt(candidate, Rank::kVerified) != Reason::kQuery) return;

@@ -37,6 +37,7 @@ class FragmentSite {
     bool is_connected = true;  ///< To the other filters.
     bool is_used = true;       ///< By the routers.
     Duration send_delay{};     ///< Of its messages to the other filters. With the maximum they are lost.
+    bool sends_echoes = true;  ///< Without them, it sends no releases either, like a holder of commit f719d86.
   };
 
   explicit FragmentSite(size_t filter_count = 1, const std::string& more_rules = "") {
@@ -129,11 +130,13 @@ class FragmentSite {
   void deliver_messages() {
     for (; !messages_.empty() && messages_.begin()->first <= now_; messages_.erase(messages_.begin())) {
       const auto& [source, target, encoded] = messages_.begin()->second;
-      const soft_state::Message message = soft_state::decode_message(*encoded);
-      if (const auto* report = std::get_if<soft_state::FragmentReport>(&message)) {
+      soft_state::Message message = soft_state::decode_message(*encoded);
+      if (auto* report = std::get_if<soft_state::FragmentReport>(&message)) {
+        if (!nodes[source].sends_echoes)
+          std::erase_if(report->notices, std::mem_fn(&soft_state::FragmentNotice::is_release));
         notice_count += report->notices.size();
         nodes[target].exchange.handle_report(source, *report, now_);
-      } else {
+      } else if (nodes[source].sends_echoes) {
         nodes[target].exchange.handle_echo(source, std::get<soft_state::FragmentEcho>(message), now_);
       }
     }

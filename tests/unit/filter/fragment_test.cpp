@@ -227,6 +227,16 @@ TEST(Fragments, OfAttemptsGetOnlyTheFiltersEqualShare) {
   EXPECT_NEAR(site.counts[Reason::kFragment], 100 * 4.3, 10);
 }
 
+TEST(SplitFragments, DoNotWaitForAFilterThatSendsNoEchoes) {
+  FragmentSite site(2);
+  site.add_session(kFlow);
+  site.nodes[1].sends_echoes = false;
+  site.advance_time(1s);
+  for (int index = 0; index < 40; ++index) site.send_fragments(build_fragments(kFlow, index, 11, 600));
+  site.advance_time(20ms);
+  EXPECT_EQ(site.count_complete_datagrams(kPlayer), 40);
+}
+
 TEST(Fragments, PassAtOnceInOtherModesAndSurviveAChangeOfMode) {
   const PacketSpec flow = make_udp(kPlayer, 5000, parse_address("192.0.2.1"));
   const std::string prefix = "[[protected]]\nprefix = '192.0.2.0/24'\nservices = ['udp/27015']\n";

@@ -446,6 +446,19 @@ TEST(QueryCache, AbsorbsACookieThatOneFlowReplays) {
   EXPECT_LT(site.reason_counts[Reason::kQuery], 100);
 }
 
+TEST(QueryCache, RepeatsAProbeInThePauseIfTheServerDroppedItsCookie) {
+  QuerySite site;
+  // The flood spends the server's limit until the first challenge of a probe, and for 100 ms after it.
+  std::optional<Instant> challenge_time;
+  site.try_take_server_token = [&] {
+    if (challenge_time) return site.context.now >= *challenge_time + 100ms;
+    if (!site.last_probe.payload.empty()) challenge_time = site.context.now;
+    return challenge_time.has_value();
+  };
+  site.send_flood(kInfoRequest, 500ms);
+  EXPECT_NE(site.state.query_cache.replies.find_slot({site.server})->get_reply_time(), Instant::min());
+}
+
 TEST(QueryCache, PassesNoFloodFromOneNetworkToTheServer) {
   QuerySite site;
   site.flood_interval = 2ms;
