@@ -22,4 +22,6 @@ A run without a restart lost nothing. A router that brings BFD up more slowly th
 **Cause:** `Observer::force_missing_hold`, from [this fix](rollback-before-the-first-upgraded-tracker.md), draws a new incarnation. `HealthMonitor::update_service`
 ends `is_serving` until a verified peer has answered that incarnation. That rule is meant for a cancelled leave, but this filter never left.
 
-**Status:** Open, without a test. The filter could stay `degraded` during this rejoin.
+**Fix:** That incarnation needs no witness, so the filter stays `degraded` during the rejoin.
+
+**Test:** `OneFilterStartsAHoldWhenATrackerWithATapReturnsWithTheEarlierRelease` checks that it keeps serving.

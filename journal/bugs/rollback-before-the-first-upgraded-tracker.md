@@ -18,4 +18,4 @@ the operator rolls them back too. Killing the old tracker is impossible through 
 **Test.** `OneFilterStartsAHoldWhenATrackerWithATapReturnsWithTheEarlierRelease`. The tester's case with a static mirror kept 591 of 600 sessions before and 600 after,
 and lost none of 27,000 probes.
 
-**Cost.** In such a rollback one filter is `down` for a round trip and logged as lost, and nothing expires for one timeout.
+**Cost.** In such a rollback one filter is `degraded` for a round trip and logged as lost, and nothing expires for one timeout.

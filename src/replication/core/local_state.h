@@ -68,6 +68,8 @@ class LocalState {
   std::vector<uint64_t> copied_set_ids;
   /// Written by Drain: this drained filter serves as a degraded one, because it knows of no replacement.
   bool is_standby = false;
+  /// The last incarnation that was drawn only to start a hold. The one before it has not asked to leave.
+  uint64_t forced_incarnation = 0;
   bool has_worker_backlog = false;
   bool has_busy_worker = false;
   /// The disk has an image that this process could not read to its end.

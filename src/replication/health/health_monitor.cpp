@@ -134,8 +134,10 @@ void HealthMonitor::update_service(Lease& lease, bool is_ready) {
   // Routers may still take a process that has just started for its ready predecessor, so it is not degraded that early.
   has_served_ |= may_serve && store_.is_verified() && !local_.lacks_capacity() &&
                  (is_ready || clock_.poll_timer(stale_session_time_, kRouterReactionTime));
+  const uint64_t incarnation = local_.summary.incarnation;
+  const bool is_witnessed = witnessed_incarnation_ == incarnation || local_.forced_incarnation == incarnation;
   lease.is_serving = has_served_ && may_serve && (!local_.summary.is_draining || local_.is_standby) &&
-                     peers_.is_listed(peers_.get_local_id()) && witnessed_incarnation_ == local_.summary.incarnation;
+                     peers_.is_listed(peers_.get_local_id()) && is_witnessed;
 }
 
 UnreadyStep HealthMonitor::find_unready_step() const {

@@ -108,7 +108,7 @@ void Observer::force_missing_hold() {
   const auto rank = std::ranges::count_if(peers_.get_filters(), precedes) + (has_upgraded_voter ? 1 : 0);
   if (!clock_.poll_timer(tracker_absence_time_, rank * kMemberLease)) return;
   missing_hold_tick_.reset();
-  local_.summary.incarnation = environment_.draw_token();
+  local_.forced_incarnation = local_.summary.incarnation = environment_.draw_token();
   outbox_.request_poll();
 }
 

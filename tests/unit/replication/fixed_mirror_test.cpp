@@ -197,7 +197,12 @@ TEST_F(EarlierPrimaryTest, OneFilterStartsAHoldWhenATrackerWithATapReturnsWithTh
   ASSERT_FALSE(is_expiry_held());
   const Tick tick = get_tick();
   cluster.start_node(kTracker).has_wire_version_2 = true;
-  ASSERT_TRUE(cluster.run_until([this] { return is_expiry_held(); }, 1s));
+  cluster.get_node(3).send_delay = 5ms;
+  const auto check_filter_until_hold = [this] {
+    EXPECT_TRUE(cluster.get_node(3).lease.is_serving);
+    return is_expiry_held();
+  };
+  ASSERT_TRUE(cluster.run_until(check_filter_until_hold, 1s));
   EXPECT_EQ(get_tick(), tick);
   EXPECT_TRUE(cluster.run_until([this] { return cluster.are_all_ready(); }, 100ms));
   EXPECT_FALSE(wait_for_expiry(kIdleTimeout));
