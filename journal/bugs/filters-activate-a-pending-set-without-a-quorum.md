@@ -12,4 +12,4 @@ without the start of tracker-1, and with 503db637.
 **Cause:** Since [this fix](stored-rules-during-a-recovery.md), `RuleRunner::find_newest_running_rules` takes the set on a restarted node's disk while no primary exists. No reachable
 node can tell whether that set was active, and limit 2 requires it if it was.
 
-**Status:** Open, without a test. The set is valid and the next primary's choice, so P3 holds. But the two promises conflict in this case.
+**Fix:** That change is reverted, because it cut players with a set whose push had failed. The case passes. No test of the suite covers it.

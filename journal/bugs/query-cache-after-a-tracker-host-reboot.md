@@ -9,3 +9,5 @@
 **Cause:** `FilterSoftState::delay_detectors_` keeps the baseline of the earlier boot, so replies count as expired until 8 s after the first one.
 
 **Controls:** 0.1 s with an unchanged clock, and on 503db637. 4.4 s on 1b26e35c.
+
+**Fix:** A disconnection resets the baseline. `DatesAProbeReplyByItsTrackersClock` covers it.

@@ -1,4 +1,4 @@
-# Degraded filters kept an older rule set during a recovery
+# Open: degraded filters keep an older rule set during a recovery
 
 **Found by:** a model tester, in a [record check](../record-check-7e67627.md).
 
@@ -6,9 +6,7 @@
 
 **Cause:** A filter took a set only from a node that ran it, and a restarted node runs none until a view starts.
 
-**Fix:** Without a primary, a filter also takes the set on the disk of a node that runs none. The next primary activates that set too. One from a view before that of the filter's own set is
-ignored, because a forced recovery may have given it up.
+**Tried and reverted (a3ff8f41):** Without a primary, a filter also took the set on the disk of a node that ran none. No node can tell whether that set was ever activated, so
+[a failed push became active without a quorum](filters-activate-a-pending-set-without-a-quorum.md). A fix needs the activation recorded on disk.
 
-**Test:** `DegradedFilterTakesTheSetOfARestartedHolderWhileTheRecoveryWaits`. The tester's case was not rerun.
-
-**Cost:** A running filter may now run an accepted set before its activation, as a restarted one already could.
+**Test:** `DegradedFilterTakesTheSetOfARestartedHolderWhileTheRecoveryWaits` is expected to fail.

@@ -52,8 +52,11 @@ bool has_new_owner(const Event& event, const Measurement& measurement) {
 bool is_target_bypassed(const Event& event, const rules::Spec* spec) {
   if (spec == nullptr) return false;
   const Prefix target = event.parse_target_prefix();
-  return (event.is_on_prefix() ? find_prefix_mode(*spec, target) : find_mode(*spec, target.address)) ==
-         rules::Mode::kBypass;
+  if (!event.is_on_prefix()) return find_mode(*spec, target.address) == rules::Mode::kBypass;
+  const auto is_measured = [&](const rules::ServerMode& entry) {
+    return entry.mode != rules::Mode::kBypass && target.contains(entry.address);
+  };
+  return find_prefix_mode(*spec, target) == rules::Mode::kBypass && std::ranges::none_of(spec->modes, is_measured);
 }
 
 void extend_series(Event& event, const Traffic& rates, const Measurement& measurement) {

@@ -161,6 +161,7 @@ def test_only_a_backup_shows_the_api_key_and_a_shown_set_can_be_pushed(cluster, 
 
     push_feed(cluster, f'url = "{feed.url}"')
     shown = cluster.run("rules", "show").stdout
+    assert "A backup needs --with-feed-urls" in cluster.run("rules", "show").stderr
     for command in (["show"], ["show", "--json"], ["diff", 1, 2], ["diff"], ["history", "--all"], ["lists", "--json"]):
         assert "secret-key" not in cluster.run("rules", *command).stdout, command
     token = cluster.run("tokens", "create", "reader", "--scope", "rules:read").stdout.strip()

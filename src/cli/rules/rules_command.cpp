@@ -59,8 +59,13 @@ void add_show_command(CLI::App& group) {
   command.callback([=] {
     RulesClient client(*options);
     std::string text = client.fetch_rules(*version, "toml");
-    if (with_feed_urls->as<bool>() && text.find(rules::kRedactionMarker) != std::string::npos)
-      text = client.fetch_rules(*version, "toml", /*has_full_urls=*/true);
+    if (text.find(rules::kRedactionMarker) != std::string::npos) {
+      if (with_feed_urls->as<bool>()) {
+        text = client.fetch_rules(*version, "toml", /*has_full_urls=*/true);
+      } else {
+        fmt::print(stderr, "The feeds' URLs are redacted. A backup needs --with-feed-urls.\n");
+      }
+    }
     if (options->print_json) {
       json summary = summarize_spec(rules::parse_rules(text, "the node's reply"));
       summary["toml"] = text;

@@ -42,6 +42,7 @@ class FilterSoftState final : public SoftStateHandler {
   void handle_disconnection(NodeId node) override {
     announcer_.handle_disconnection(node);
     fragment_exchange_.handle_disconnection(node);
+    delay_detectors_.at(node) = {};  // Its clock may have restarted.
   }
   Duration send_pending(const soft_state::Context& context) override;
   bool is_streaming(Instant now) const override {

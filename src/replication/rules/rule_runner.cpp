@@ -142,16 +142,10 @@ void RuleRunner::store_if_newer(const RuleLibrary::Entry& entry) {
 }
 
 RuleSetId RuleRunner::find_newest_running_rules() const {
-  // A restarted node runs no set until a view starts. Its earlier process may have run the one on its disk, which is
-  // also the next primary's choice, unless this node's set is from a later view.
-  const bool takes_stored_sets = running_.version != 0 && !view_.find_primary();
   RuleSetId newest;
   for (const RosterEntry& node : peers_.get_roster().nodes) {
-    if (!peers_.can_fetch_from(node.id)) continue;
-    const Summary& summary = peers_.get_peer(node.id).summary;
-    newest = std::max(newest, summary.find_running_rules());
-    if (takes_stored_sets && summary.running_rule_version == 0 && summary.disk_rules.view >= running_.view)
-      newest = std::max(newest, summary.disk_rules);
+    if (peers_.can_fetch_from(node.id))
+      newest = std::max(newest, peers_.get_peer(node.id).summary.find_running_rules());
   }
   return newest;
 }

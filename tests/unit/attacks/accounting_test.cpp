@@ -197,6 +197,16 @@ TEST_F(AccountingTest, RecordsCarpetBombingOncePerPrefixAndKeepsAProminentServic
   EXPECT_NEAR(get_active_events().at("10.1.0.0/24").peak_packets_per_second, 251'000, 12'000);
 }
 
+TEST_F(AccountingTest, AttackOnABypassedPrefixWithAnEnforcedServerEnds) {
+  run_traffic(3, {{.rate = 200'000, .destination_count = 45'000}});
+  for (rules::ProtectedPrefix& entry : spec_.protected_prefixes) entry.mode = rules::Mode::kBypass;
+  run_traffic(20, {});
+  ASSERT_FALSE(get_active_events().empty());
+  spec_.modes = {{Address::from_ipv4(kServer), rules::Mode::kEnforce}};
+  run_traffic(20, {});
+  EXPECT_THAT(get_active_events(), ElementsAre());
+}
+
 TEST_F(AccountingTest, CountsAdmittedTrafficAsAnAttackOnlyWhereItMakesNoSessions) {
   const std::vector<Stream> streams{{5000, Reason::kAdmitted}, {10'000, Reason::kProvisional, 27016}};
   const std::string prefix = "10.1.0.0/24";

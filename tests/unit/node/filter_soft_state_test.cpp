@@ -64,6 +64,12 @@ TEST(FilterSoftState, DatesAProbeReplyByItsTrackersClock) {
   const filter::ReplyCache::Slot* slot = test.state.query_cache.replies.find_slot(key);
   ASSERT_NE(slot, nullptr);
   EXPECT_EQ(slot->get_reply_time(), send_time);
+
+  soft_state.handle_disconnection(3);
+  context.now += 1s;
+  soft_state.handle_message(3, SourceReportTime{Instant(1s)}, context);
+  soft_state.handle_message(3, ProbeReplyList{{reply}}, context);
+  EXPECT_EQ(slot->get_reply_time(), context.now) << "after a reboot of the tracker's host";
 }
 
 /// Returns the soft state's timeout 2 s after a route change, beside a busy worker and `other_count` other filters.
