@@ -17,8 +17,6 @@ constexpr Duration kLoadHalfLife = 32ms;
 /// The allowance is kept for this long after the last overload, so that a pulsed flood finds it in place.
 constexpr Duration kActiveDuration = 1s;
 constexpr double kAllowancePerSecondMin = 1000;
-/// A smaller count says little about a service's rate.
-constexpr double kAllowanceMin = 16;
 /// Counting takes time too. If it finds no flooded service in kTrialSeconds, it stops for kPauseDuration.
 constexpr double kTrialSeconds = 0.02;
 constexpr Duration kPauseDuration = 200ms;

@@ -39,6 +39,12 @@ class SummaryShedder {
   /// popular server do not count as a flood.
   void add_session_sample(const Address& server) { session_samples_.add_event(DecayingCounters::get_index(server)); }
 
+  /// Counts a flow that this worker has confirmed. Strong proofs raise the allowances of `server`, so that real joins
+  /// never count as a flood, even before it has sessions.
+  void add_confirmation(const Address& server, ProofLevel level) {
+    if (level == ProofLevel::kStrong) session_samples_.add_event(get_confirmation_index(server));
+  }
+
   /// Prefetches what select_summary reads.
   void prefetch_load(const FlowSummary& summary, const rules::CompiledService& service) const {
     for (const DecayingCounters::Index index : get_load_indexes(summary, service)) loads_.prefetch_count(index);
@@ -52,7 +58,9 @@ class SummaryShedder {
     const uint32_t load = add_load(load_indexes, 1);
     load_max_ = std::max(load_max_, load);
     const uint32_t sample_count = session_samples_.get_count(DecayingCounters::get_index(server));
-    const uint32_t credit = std::min(sample_count * kSessionSamplePeriod, credit_max_);
+    uint32_t credit = std::min(sample_count * kSessionSamplePeriod, credit_max_);
+    if (load > std::max(credit, kAllowanceMin))
+      credit += kCreditPerConfirmation * session_samples_.get_count(get_confirmation_index(server));
     uncredited_load_max_ = std::max(uncredited_load_max_, load > credit ? load : 0);
     const uint32_t allowance = std::max(allowance_, credit);
     if (is_selected(flow_hash, load, allowance)) {
@@ -92,6 +100,11 @@ class SummaryShedder {
   std::span<const FlowSummary> finish_batch(std::span<const FlowSummary> summaries);
 
  private:
+  /// A smaller count says little about a service's rate.
+  static constexpr uint32_t kAllowanceMin = 16;
+  /// A handshake adds one or two packets to each load, and a worker owns as many flows as it receives.
+  static constexpr uint32_t kCreditPerConfirmation = 4;
+
   /// A load is the smaller of two counts, because a service may share either counter with a flooded one.
   using LoadIndexes = std::array<DecayingCounters::Index, 2>;
 
@@ -114,6 +127,9 @@ class SummaryShedder {
     return {DecayingCounters::get_index(server, code),
             static_cast<DecayingCounters::Index>(hash_(server.high ^ code, server.low))};
   }
+  static DecayingCounters::Index get_confirmation_index(const Address& server) {
+    return DecayingCounters::get_index(server, 1);
+  }
   /// Returns the new load.
   uint32_t add_load(LoadIndexes indexes, uint32_t count) {
     return std::min(loads_.add_event(indexes[0], count), loads_.add_event(indexes[1], count));
@@ -134,8 +150,8 @@ class SummaryShedder {
   KeyedHash hash_;
   Counters& counters_;
   DecayingCounters loads_;
-  DecayingCounters session_samples_;
-  double load_seconds_ = 0;  ///< The time that those counts cover, with the same decay.
+  DecayingCounters session_samples_;  ///< Also counts the confirmations.
+  double load_seconds_ = 0;           ///< The time that those counts cover, with the same decay.
   ShedFlowTable shed_flows_;
   Instant batch_time_;
   bool is_active_ = false;

@@ -356,6 +356,7 @@ void TrackerWorker::run_transport_timers(const BatchView& view) {
 
 void TrackerWorker::submit_confirmations(WorkerHandle& handle) {
   for (const tracker::Confirmation& confirmation : confirmations_) {
+    if (shedder_.is_active()) shedder_.add_confirmation(confirmation.key.server, confirmation.level);
     auto& backlog = backlogs_[confirmation.level == ProofLevel::kStrong ? 0 : 1];
     if (backlog.size() < kBacklogSizeMax) {
       backlog.push_back({confirmation.key, confirmation.level, confirmation.timeout_class, confirmation.is_adopted,

@@ -103,6 +103,35 @@ TEST(SummaryShedder, KeepsTheJoinsOfAPopularServerWhileTheBacklogGrows) {
   EXPECT_LT(kept_count, 2 * 190) << "the servers without sessions lose most of their flows";
 }
 
+/// Returns how many summaries are shed while the backlog grows. No server has sessions; one gets 40,000 joins per
+/// second, and 190 get 3,000. Each kept one is confirmed with `level`.
+uint64_t count_shed_joins(ProofLevel level) {
+  const rules::RuleSet rule_set(make_spec());
+  Counters counters;
+  SummaryShedder shedder(KeyedHash(HashKey{1}), counters);
+  uint32_t flow_index = 0;
+  for (int step = 0; step < 200; ++step) {
+    shedder.update_allowance(50ms + step * 500us, Instant(100s) + step * 1ms, {});
+    if (!shedder.is_active()) continue;
+    std::vector<FlowSummary> batch(40 + 3 * 190);
+    for (uint32_t index = 0; index < batch.size(); ++index) {
+      const uint32_t server_index = index < 40 ? 0 : 1 + index % 190;
+      batch[index].key = {Address::from_ipv4(++flow_index), Address::from_ipv4(kServer.to_ipv4() + server_index), 1,
+                          kServerPort, Transport::kTcp};
+    }
+    const std::span kept = std::span(batch).first(shedder.shed_summaries(batch, rule_set));
+    shedder.finish_batch(kept);
+    for (const FlowSummary& summary : kept) shedder.add_confirmation(summary.key.server, level);
+  }
+  return counters[Counter::kSummariesShed];
+}
+
+TEST(SummaryShedder, KeepsABurstOfProvenJoinsAtServersWithoutSessions) {
+  EXPECT_EQ(count_shed_joins(ProofLevel::kStrong), 0);
+}
+
+TEST(SummaryShedder, ShedsAFloodThatEarnsOnlyWeakProofs) { EXPECT_GT(count_shed_joins(ProofLevel::kWeak), 4000); }
+
 TEST(SummaryShedder, RarelyCountsABurstOfJoinsThatSessionsCover) {
   const rules::RuleSet rule_set(make_spec());
   Counters counters;
