@@ -9,4 +9,4 @@
 
 **Cause:** `is_target_bypassed` in `attacks/detector.cpp` reads the prefix's mode, and ignores the entries of `Spec::modes` within the prefix.
 
-**Status:** Open when recorded.
+**Fix:** A prefix counts as bypassed only if none of its servers has another mode. `AttackOnABypassedPrefixWithAnEnforcedServerEnds` shows it, and the case passes.

@@ -9,4 +9,4 @@ original cluster may be lost. The restored list keeps its prefixes and is never 
 
 **Cause:** `rules show` redacts by default without a warning, and the changelog has no upgrade step for existing backup scripts.
 
-**Status:** Open when recorded.
+**Fix:** `rules show` says on standard error that a backup needs `--with-feed-urls`, and the changelog has that upgrade step. A script that ignores both still loses the URLs.

@@ -13,4 +13,4 @@
 **Cause:** `guard_tunnels` adds `clsact` and takes the priority before the first filter. `delete_tunnel_guards` deletes the whole priority.
 With `protocol ip handle $tunnel_guard_handle bpf` in that command, the own filter stayed.
 
-**Status:** Open when recorded.
+**Fix:** The script deletes only its own filter, and that case passes; the suite has no test of it. A later `ingress` qdisc on an uplink is still refused, which is an upgrade step in the changelog.
