@@ -48,3 +48,9 @@ With declared stalls of 30% and the clock that does not spin, 302 tests of the s
 
 In the next run, two tests on different cores stopped for 95 ms at the same instant, at about 1% steal time. All three pauses ended 17 to 18 s after a full minute, so the host probably
 pauses the whole machine on a timer. The clock cannot prove that. A listed test may now also fail, at any steal time, by a withdrawal or a late session without loss.
+
+**The pause is no absence of all cores.** In a run at 0.9% steal time, the nodes of three tests woke up 75 to 100 ms late at one instant, 21 s after a full minute, and those of a fourth test 61 ms late
+exactly two minutes later. Real-time probes on 16 cores saw one gap of over 45 ms at the first instant and none at the second. So the machine is slow rather than stopped, and a proof by
+simultaneous absence would not exclude it. The four tests were listed already. They may now also fail, at any steal time, if the independent check's only examples are withdrawals during a stall of its
+recorder, or if the lab calls the run invalid for a stall that it has measured. A stall that the product causes in the kernel would be accepted in the same way.
+The probes also saw 32 stalls of single cores, of 48 to 90 ms of system time, mostly while the interop tests ran; their cause was not traced.

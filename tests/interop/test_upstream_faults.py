@@ -113,7 +113,6 @@ def test_commands_are_durable_and_a_cut_tracker_keeps_no_rule(site: RoutedSite) 
     check_lost_quorum(site, provider)
 
 
-@pytest.mark.parametrize("site", ["frr"], indirect=True)
 def test_a_withdrawal_reaches_a_voter_that_only_the_operator_reaches(site: RoutedSite) -> None:
     provider = deploy_on_demand_site(site)
     (blackhole,) = run_json(site, "upstream", "announce", "blackhole", TCP_SERVER)["announcements"]
@@ -124,6 +123,7 @@ def test_a_withdrawal_reaches_a_voter_that_only_the_operator_reaches(site: Route
     wait_until(lambda: not provider.get_announcements())
 
 
+@pytest.mark.parametrize("site", ["frr"], indirect=True)
 def test_frr_passes_the_largest_rules_and_diverts_a_prefix_that_it_originates(site: RoutedSite) -> None:
     provider = deploy_on_demand_site(site)
     configure_frr(site, "router bgp 64496", "address-family ipv4 unicast", f"network {PREFIX}")

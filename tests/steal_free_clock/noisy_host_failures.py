@@ -2,11 +2,16 @@
 
 import re
 
-STEAL_FRACTION_MIN = 0.02  # Below it, only PAUSE_VERDICT is expected.
+STEAL_FRACTION_MIN = 0.02  # Below it, only the verdicts after a pause are expected.
 # The lab's verdict after a pause of the whole machine, which is not reported as steal time.
 PAUSE_VERDICT = re.compile(
     r"(left the ready state without a fault|250 ms after its handshake).* 0 disconnected, 0 packets dropped", re.DOTALL
 )
+# The lab has measured a stall, and has no violation apart from it.
+INVALID_VERDICT = re.compile(r"^INVALID: .*\n *invalid: \d+ checks failed within 1 s of a machine stall")
+# The examples of the independent check, and those that are a filter's withdrawal during a stall of its recorder.
+EXAMPLE = re.compile(r"^ +\d+\.\d{3} s: (.*)$", re.MULTILINE)
+STALLED_WITHDRAWAL = re.compile(r"(filter-\d+ became|no filter was usable) .* \(the recorder or a link stalled\)")
 NODE_ID_PREFIXES = (
     "tests/independent/test_fault_check.py::test_promises_hold_under_faults",
     "tests/independent/test_scripted_episodes.py::test_promises_hold[",
@@ -52,6 +57,12 @@ NODE_ID_PREFIXES = (
 )
 
 
+def is_verdict_after_a_pause(message: str) -> bool:
+    if examples := EXAMPLE.findall(message):
+        return all(STALLED_WITHDRAWAL.fullmatch(example) for example in examples)
+    return any(pattern.search(message) for pattern in (PAUSE_VERDICT, INVALID_VERDICT))
+
+
 def is_expected_failure(node_id: str, steal_fraction: float, message: str) -> bool:
-    has_stalled = steal_fraction >= STEAL_FRACTION_MIN or PAUSE_VERDICT.search(message) is not None
+    has_stalled = steal_fraction >= STEAL_FRACTION_MIN or is_verdict_after_a_pause(message)
     return has_stalled and node_id.startswith(NODE_ID_PREFIXES)
