@@ -8,7 +8,9 @@ PAUSE_VERDICT = re.compile(
     r"(left the ready state without a fault|250 ms after its handshake).* 0 disconnected, 0 packets dropped", re.DOTALL
 )
 # The lab has measured a stall, and has no violation apart from it.
-INVALID_VERDICT = re.compile(r"^INVALID: .*\n *invalid: \d+ checks failed within 1 s of a machine stall")
+INVALID_VERDICT = re.compile(
+    r"^INVALID: .*\n( *unmet: .*\n)* *invalid: \d+ checks failed within 1 s of a machine stall"
+)
 # The examples of the independent check, and those that are a filter's withdrawal during a stall of its recorder.
 EXAMPLE = re.compile(r"^ +\d+\.\d{3} s: (.*)$", re.MULTILINE)
 STALLED_WITHDRAWAL = re.compile(r"(filter-\d+ became|no filter was usable) .* \(the recorder or a link stalled\)")
