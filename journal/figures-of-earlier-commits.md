@@ -185,3 +185,22 @@ Without a packet path, 64 filters and 8 trackers carry 1.21 million changes per 
 of 18 ms (`5e998df`).
 
 `scale-machines`, with those nodes on 72 machines, has **never passed**; the [journal](separate-machines.md) has the runs.
+
+## The whole site on 0ff6d6f4
+
+Every run, on family 25. None passed.
+
+| Scenario | CPU-seconds stolen | Mpps | Why it failed | Established packets lost | Delay p99, ms | Propagation p99, ms | Million packets per filter CPU-second |
+|---|---|---|---|---|---|---|---|
+| `full-attack` | 1† | 82.7 | 1 late session, and 7 failed joins | 0 | 42 | 35 | 5.65 |
+| | 28 | 81.2 | 14 violations of P1, such as late sessions, and 13 of P4 | 0 | 50 | 45 | 5.39 |
+| | 1 | 82.7 | 2 failed joins | 0 | 42 | 35 | 5.66 |
+| `tail-latency` | 2† | 82.7 | 1 session disconnected, and late ones | **848** | 55 | 188 | 5.65 |
+| | 1 | 82.7 | 53 disconnected, and late ones | **18,500** | 74 | 401 | 5.67 |
+| | 1 | 82.7 | 49 disconnected, and late ones | **17,500** | 86 | 344 | 5.67 |
+| `novagrid` | 79 | 22.7 | 3 violations of P1, such as filters that left `ready` | 0 | 1.1 | 31 | 2.67 |
+| | 2,057† | | 3,122 disconnected; the ramp stalled | **2.8 million** | | | |
+
+† Under `bench/time-breakdown`.
+
+At 80 Mpps a filter uses 0.9 of a core of family 25, and all of it while four are down, so its queue can overflow.
