@@ -1,0 +1,22 @@
+# A fragment flood at several quiet services outranks running flows (open)
+
+**Found by:** a model tester (overload). It is a regression of f87ef582, and breaks P4: a flood at one service does not block joins at another.
+
+**Symptom:** An admitted flow without a session sends 40 datagrams of two fragments per second. Other ports of its server get 250 first attempts
+of 40 fragments per second, from random sources. There are three filters, and the limits are the defaults.
+
+| Build | Flooded ports | Datagrams delivered, of 560 |
+|---|---|---|
+| 17fe8776 | 40 | 104; 90; 79 |
+| 17fe8776 | 12 | 93 |
+| 17fe8776 | 1 | 560 |
+| 503db637 | 40 | 560 in three runs |
+
+A flood at one port that repeats its flows takes about half of the datagrams in both builds.
+
+**Cause:** From the code: `FlowAdmission::admit_later_fragments` ranks every datagram of a quiet service above `Rank::kRetry`, which running flows have.
+`add_fragment_demand` counts datagrams for each worker, whatever their size, so a few quiet services can spend the server's whole `fragment_packets_per_second`.
+
+**Fix:** None yet. The demand could count fragments, and a running flow could rank as high as a quiet service.
+
+**Test:** None yet.
