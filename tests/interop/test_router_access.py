@@ -118,6 +118,26 @@ def test_only_the_router_reaches_the_ports_of_a_node(site: RoutedSite) -> None:
     assert receivers[9000].read_log().split() == ["listening", "internet", "servers", "router"]
 
 
+def test_only_the_router_reaches_the_ports_of_a_node_after_a_firewall_reload(
+    site: RoutedSite, request: pytest.FixtureRequest
+) -> None:
+    node = create_node(site)
+    closed_socket, open_port_socket = (bind_socket(node, NODE_ADDRESS, port) for port in (7408, 9000))
+
+    def find_first_sender() -> bytes:
+        for port in (7408, 9000):
+            send_datagram(site.internet, NODE_ADDRESS, port, "internet")
+        assert open_port_socket.recv(100) == b"internet"
+        send_datagram(site.router, NODE_ADDRESS, 7408, "router")
+        return closed_socket.recv(100)
+
+    assert find_first_sender() == b"router"
+    site.router.run_script("nft flush ruleset")
+    first_sender = find_first_sender()
+    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="only nftables guards the ports"))
+    assert first_sender == b"router"
+
+
 def test_only_the_router_can_send_a_gre_mirror_to_a_node(site: RoutedSite) -> None:
     receiver = create_node(site).start_process("gre", sys.executable, "-c", PRINT_GRE_PACKETS)
     wait_until(receiver.read_log)

@@ -111,6 +111,27 @@ def test_frequent_edits_between_the_scrapes_of_two_nodes_raise_no_alert(tmp_path
     run_promtool_test(tmp_path, scrapes, [(19, "SeawallRuleVersionsDiffer", 0)])
 
 
+def test_a_bypass_beside_gre_mirrors_at_two_trackers_raises_the_alert(tmp_path, request):
+    def expect_alert(tapped_counts: list[int]) -> None:
+        """`tapped_counts` has each tracker's packets per scrape. The filter receives 10,000."""
+        labels = 'job="seawall",prefix="198.51.100.0/24"'
+        counts = {f'seawall_prefix_packets_received_total{{{labels},node="filter-1"}}': 10_000} | {
+            f'seawall_prefix_packets_tapped_total{{{labels},node="tracker-{number}"}}': count
+            for number, count in enumerate(tapped_counts, 1)
+        }
+        scrapes = [
+            {name: str(count * index) for name, count in counts.items()}
+            | {'seawall_prefix_sample_period{job="seawall",node="filter-1"}': "1"}
+            for index in range(20)
+        ]
+        run_promtool_test(tmp_path, scrapes, [(19, "SeawallFiltersBypassed", 1)])
+
+    expect_alert([20_000, 0])
+    reason = "the alert counts only the busiest tracker"
+    request.applymarker(pytest.mark.xfail(raises=subprocess.CalledProcessError, strict=True, reason=reason))
+    expect_alert([10_000, 10_000])
+
+
 def test_an_outage_is_critical():
     severities = {rule["alert"]: rule["labels"]["severity"] for rule in RULES}
     for fault in (faults.pause_every_node, faults.stop_router, faults.break_next_hop):

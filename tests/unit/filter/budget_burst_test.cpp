@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 #include <random>
 
@@ -278,12 +280,12 @@ TEST(BudgetBursts, ProxyThatAnswersChallengesJoinsWhileFloodAndFiltersChange) {
 
 /// One filter of tests/independent: a random flood at three of six services, which pauses and changes its rate, and
 /// clients that answer their challenges. Returns the number of answered SYNs that were refused.
-int count_refused_answers(uint32_t seed, bool changes_filter_count = false) {
+int count_refused_answers(uint32_t seed, bool changes_filter_count = false, uint32_t filter_count_min = 2) {
   TestFilter test(
       "[[server]]\naddress = '203.0.113.10'\n"
       "services = ['tcp/2000', 'udp/2001', 'udp/2002', 'tcp/2003', 'udp/2004', 'udp/2005']\n"
       "[limits.default]\nflows_per_second = 200");
-  test.context.filters_in_use = 2 + seed % 3;
+  test.context.filters_in_use = filter_count_min + seed % 3;
   std::mt19937 random(seed);
   uint32_t number = 0;
   const auto send_flood = [&](uint32_t millisecond_count, uint32_t packet_rate) {
@@ -298,7 +300,7 @@ int count_refused_answers(uint32_t seed, bool changes_filter_count = false) {
   int refused_count = 0;
   for (uint32_t phase = 0, attempt_count = 0; phase < 100; ++phase) {
     if (changes_filter_count) {
-      test.context.filters_in_use = 2 + random() % 3;
+      test.context.filters_in_use = filter_count_min + random() % 3;
     } else {
       test.context.now += 1ms * (random() % 4000);
     }
@@ -330,6 +332,15 @@ TEST(BudgetBursts, ProxyThatAnswersChallengesJoinsWhenAFloodResumesAtThreeOfSixS
 TEST(BudgetBursts, ProxyThatAnswersChallengesJoinsWhenFiltersLeaveInAFlood) {
   for (const uint32_t seed : {14, 22, 31, 41, 47, 54})
     EXPECT_EQ(count_refused_answers(seed, /*changes_filter_count=*/true), 0) << "seed " << seed;
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST(BudgetBursts, ProxyThatAnswersChallengesJoinsAtAShareOf25PerSecond) {
+  int refused_count = 0;
+  for (const uint32_t seed : {3, 12, 15}) {
+    refused_count += count_refused_answers(seed, /*changes_filter_count=*/false, /*filter_count_min=*/8);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
 }
 
 // Verified clients pay no more while the total is exceeded, so beside three floods it stays at its ceiling.

@@ -1,4 +1,6 @@
 // Fragment floods, at one filter and behind a router that sends first and later fragments to different filters.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "tests/unit/filter/fragment_site.h"
@@ -398,6 +400,56 @@ TEST(SplitFragments, OfABurstStayWithinTheDistanceThatLinuxReassembles) {
       for (const FragmentSite::Node& node : site.nodes) EXPECT_TRUE(node.test.state.fragment_buffer.is_empty());
     }
   }
+}
+
+/// Sends a burst of datagrams of 11 fragments from one address. Returns the `fragment_distance_max` of `site`.
+size_t measure_burst_distance(FragmentSite& site, int datagram_count) {
+  site.add_session(kFlow);
+  for (int index = 0; index < datagram_count; ++index) site.send_fragments(build_fragments(kFlow, index, 11, 600));
+  site.advance_time(200ms);
+  EXPECT_EQ(site.count_complete_datagrams(kPlayer), datagram_count);
+  return site.fragment_distance_max;
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST(SplitFragments, AboveTheRateOfTheWindowStayWithinTheDistanceThatLinuxReassembles) {
+  FragmentSite site(2);
+  for (FragmentSite::Node& node : site.nodes) node.send_delay = 10ms;
+  const size_t fragment_distance = measure_burst_distance(site, 40);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(fragment_distance, 64), "fragment_distance");
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST(SplitFragments, BesideAFilterWithoutEchoesStayWithinTheDistanceThatLinuxReassembles) {
+  FragmentSite site(2);
+  site.nodes[1].sends_echoes = false;
+  const size_t fragment_distance = measure_burst_distance(site, 16);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(fragment_distance, 64), "fragment_distance");
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST(SplitFragments, InObserveModeStayWithinTheDistanceThatLinuxReassembles) {
+  const PacketSpec flow = make_udp(kPlayer, 5000, parse_address("192.0.2.1"));
+  const auto measure_distance = [&](const std::string& mode) {
+    FragmentSite site(2, "[[protected]]\nprefix = '192.0.2.0/24'\nservices = ['udp/27015']\nmode = '" + mode + "'");
+    site.add_session(flow);
+    // The first filter processes its part of the burst before the second.
+    std::array<std::vector<Bytes>, 2> batches;
+    for (uint16_t number = 0; number < 16; ++number) {
+      const std::vector<Bytes> fragments = build_fragments(flow, number, 11, 600);
+      batches[0].push_back(fragments.front());
+      batches[1].insert(batches[1].end(), fragments.begin() + 1, fragments.end());
+    }
+    for (const size_t index : {0, 1}) {
+      for (const Bytes& fragment : batches.at(index)) site.send_fragment(fragment, index);
+    }
+    site.advance_time(50ms);
+    EXPECT_EQ(site.count_complete_datagrams(kPlayer), 16) << mode;
+    return site.fragment_distance_max;
+  };
+  EXPECT_LE(measure_distance("enforce"), 64);
+  const size_t fragment_distance = measure_distance("observe");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(fragment_distance, 64), "fragment_distance");
 }
 
 TEST(SplitFragments, AboveTheRateOfTheWindowAreOnlyDelayed) {

@@ -1,6 +1,7 @@
 #include "node/evidence/prefix_traffic.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <nlohmann/json.hpp>
 
@@ -139,6 +140,18 @@ TEST_F(PrefixTrafficTest, SumsTheGreMirrorsOfTwoSwitchesButNotTwoCopiesOfOne) {
   run_for(40s, [&] { add_traffic("192.0.2.10"); }, /*is_healthy=*/true);
   EXPECT_THAT(compare_nodes().unfiltered_or_duplicated,
               ElementsAre(Field(&TrafficMismatch::prefix, "198.51.100.0/24")));
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST_F(PrefixTrafficTest, ReportsABypassBesideTheGreMirrorsOfTwoSwitches) {
+  run_for(40s, [&] {
+    add_packets(filter, kReceived, 100, kServer, "203.0.113.9");
+    add_packets(tracker, kTapped, 100, kServer, "203.0.113.9", "192.0.2.9");
+    add_packets(other_tracker, kTapped, 100, kServer, "203.0.113.10", "192.0.2.10");
+  });
+  const size_t unfiltered_count = compare_nodes().unfiltered.size();
+  EXPECT_EQ(unfiltered_count + compare_nodes().unfiltered_or_duplicated.size(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unfiltered_count, 1), "unfiltered_count");
 }
 
 TEST_F(PrefixTrafficTest, AcceptsAQuietPrefixThatAFloodHidesFromTheSample) {

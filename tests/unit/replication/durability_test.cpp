@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "replication/model/messages.h"
@@ -233,6 +234,30 @@ TEST_F(OverloadedDiskTest, EarlyRecordsEndBeforeTheyCouldOverfillARestoredTable)
   for (int round = 0; round < 100; ++round) cluster.insert_sessions(kSessionCount, ProofLevel::kStrong);
   EXPECT_THAT(cluster.get_node(0).disk_problems, testing::Contains(HasSubstr("takes no more")).Times(1));
   EXPECT_EQ(restart_site(), 40'500);
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST_F(OverloadedDiskTest, PowerLossKeepsJoinsOfOver40PercentOfTheCapacity) {
+  constexpr size_t kJoinCount = 45'000;
+  wait_until_images_fall_off_the_ring();
+  for (size_t count = 0; count < kJoinCount; count += kSessionCount) {
+    cluster.insert_sessions(kSessionCount, ProofLevel::kStrong);
+  }
+  cluster.run_for(2s);
+  ASSERT_EQ(cluster.get_node(3).table.get_counts().total, kJoinCount);
+  const size_t restored_count = restart_site();
+  EXPECT_GE(restored_count, 40'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restored_count, kJoinCount), "restored_count");
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST_F(OverloadedDiskTest, PowerLossKeepsSessionsThatWereEstablishedWhileEveryDiskQueueWasFull) {
+  for (const NodeId id : kVoters) cluster.get_node(id).disk_queued_bytes = size_t{64} << 20;
+  cluster.insert_sessions(10, ProofLevel::kStrong);
+  const size_t established_count = cluster.get_node(3).table.get_counts().total;
+  cluster.run_for(2s);
+  const size_t restored_count = restart_site();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(restored_count, established_count), "restored_count");
 }
 
 TEST(SnapshotDonorTest, SixteenFiltersLoadOnceEachFromOneOverloadedTracker) {

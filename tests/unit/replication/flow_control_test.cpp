@@ -1,6 +1,7 @@
 // The rate and the delay of inserts on paths with delay and limited bandwidth, during and after faults.
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "replication/model/timing.h"
@@ -253,6 +254,32 @@ TEST_F(FlowControlTest, WaitingInsertsAreNotResent) {
     EXPECT_LT(count_received_bytes() - initial_bytes, 3 * backup_bytes);
     cluster.run_for(kProgressTimeout);
   }
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST_F(FlowControlTest, NewSessionIsTimelyOneSecondAfterAFaultAtHighLoad) {
+  constexpr size_t kJoinsPerSecond = 32'000;
+  const auto measure_join_delay_ms = [this] {
+    const SessionKey key = make_key(submitted_count + 1);
+    int delay_ms = 0;
+    for (; !cluster.get_node(3).table.find(key) && delay_ms < 4000; ++delay_ms) run_load(kJoinsPerSecond, 1ms);
+    return delay_ms;
+  };
+  cluster.link_delay = 4ms;
+  start_cluster(500'000);
+  limit_filter_rate(50'000);
+  run_load(kJoinsPerSecond, 1s);
+  ASSERT_LT(measure_join_delay_ms(), 250);
+
+  for (const NodeId filter : list_filters()) {
+    for (const auto& [peer, node] : cluster.nodes) cluster.cut_link(filter, peer);
+  }
+  run_load(kJoinsPerSecond, 2s);
+  cluster.cut_links.clear();
+  run_load(kJoinsPerSecond, 1s);
+  const int delay_ms = measure_join_delay_ms();
+  EXPECT_LT(delay_ms, 3000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay_ms, 250), "delay_ms");
 }
 
 enum class Fault : uint8_t {

@@ -1,6 +1,7 @@
 // A cluster has one history, whichever data directories its nodes start with.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 
@@ -197,6 +198,44 @@ TEST_F(OutdatedImagesTest, VolumeThatReturnsAfterAForcedRecoveryKeepsItsSessions
   ASSERT_TRUE(cluster.run_until([this] { return cluster.are_all_ready(); }));
   const uint64_t session_count = cluster.get_node(kLastFilter).table.get_counts().total;
   EXPECT_EQ(session_count, kStoredCount);
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST_F(OutdatedImagesTest, LargeImageThatReturnsAfterAForcedRecoveryKeepsItsSessions) {
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.run_request(1, &Replica::force_recovery).outcome, RequestOutcome::kSucceeded);
+  expect_state(0, {0});
+  start_node(0, {.rules = disks.at(0).rules, .last_insert = disks.at(0).last_insert});
+  Replica& replica = cluster.get_node(0).replica;
+  replica.defer_image();  // As for an image of 64 MiB or more.
+  if (cluster.run_until([&] { return replica.take_image_request(); })) {
+    for (const SharedBytes& record : disks.at(0).image) ASSERT_TRUE(replica.restore_record(*record));
+  }
+  cluster.run_for(2s);
+  ASSERT_TRUE(cluster.run_until([this] { return cluster.are_all_ready(); }));
+  const uint64_t session_count = cluster.get_node(kLastFilter).table.get_counts().total;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(session_count, kStoredCount), "session_count");
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST_F(SiteDataTest, ImageWithAShortLogThatReturnsAfterAForcedRecoveryKeepsItsSessions) {
+  save_disks();
+  const auto outdated_disks = disks;
+  ASSERT_EQ(cluster.insert_sessions(kStoredCount, ProofLevel::kStrong), kStoredCount);
+  cluster.start_node(0);  // Its new image lacks the earlier log.
+  expect_state(kStoredCount, {0});
+  save_disks();
+  for (const NodeId voter : {1, 2}) disks.at(voter) = outdated_disks.at(voter);
+  restart_site({1, 2, 3, 4});
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.run_request(1, &Replica::force_recovery).outcome, RequestOutcome::kSucceeded);
+  expect_state(0, {0});
+  start_node(0, disks.at(0));
+  ASSERT_EQ(cluster.get_node(0).table.get_counts().total, kStoredCount);
+  cluster.run_for(2s);
+  ASSERT_TRUE(cluster.run_until([this] { return cluster.are_all_ready(); }));
+  const uint64_t session_count = cluster.get_node(kLastFilter).table.get_counts().total;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(session_count, kStoredCount), "session_count");
 }
 
 TEST_F(OutdatedImagesTest, SiteStartsIfNoVoterHasTheLastInsert) {

@@ -211,5 +211,17 @@ TEST_F(SourcePopulationTest, BlocksBotsWithRandomGaps) {
   EXPECT_LE(count_logins(), 8 * std::ssize(sources_));
 }
 
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST_F(SourcePopulationTest, BlocksEveryBotWithRandomGapsWithinTenLogins) {
+  sources_.resize(500);
+  for (Duration elapsed{}; elapsed < 30s; elapsed += kStep) {
+    start_random_flows(20, 1, false);
+    run_step();
+  }
+  ASSERT_EQ(count_blocks(), sources_.size());
+  const int login_count_max = std::ranges::max(sources_, {}, &Source::login_count).login_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(login_count_max, 10), "login_count_max");
+}
+
 }  // namespace
 }  // namespace seawall::soft_state

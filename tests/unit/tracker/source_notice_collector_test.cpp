@@ -1,5 +1,7 @@
 #include "tracker/source_notice_collector.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "tracker/status_request.h"
 #include "tracker_fixture.h"
 
@@ -30,11 +32,12 @@ constexpr std::string_view kLogin = "10 00 8706 09 'localhost' 63dd 02 08 00 06 
 class SourceNoticeTest : public testing::Test {
  protected:
   /// Returns the event that the segment causes.
-  std::optional<SourceEvent> mirror_segment(bool is_outbound, uint8_t flags, std::string_view payload_text = "") {
+  std::optional<SourceEvent> mirror_segment(bool is_outbound, uint8_t flags, std::string_view payload_text = "",
+                                            uint32_t sequence = 500) {
     const Bytes payload = payload_text.empty() ? Bytes() : parse_payload(payload_text);
     PacketSpec spec = make_packet(key_, is_outbound, payload);
     spec.tcp_flags = flags;
-    spec.tcp_sequence = 500;
+    spec.tcp_sequence = sequence;
     spec.tcp_acknowledgement = 501;
     tracker_.mirror_packet(spec);
     const auto notices = tracker_.confirmer.get_source_notices().get_notices();
@@ -57,6 +60,14 @@ TEST_F(SourceNoticeTest, TellsAStatusRequestFromALogin) {
     EXPECT_EQ(mirror_segment(true, kTcpSyn | kTcpAck), event) << "the server's copy arrives last";
     EXPECT_EQ(tracker_.get_level(key_), ProofLevel::kStrong);
   }
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST_F(SourceNoticeTest, AStatusRequestOutsideTheServersWindowRefundsNoLogin) {
+  mirror_segment(true, kTcpSyn | kTcpAck);
+  ASSERT_EQ(mirror_segment(false, kTcpAck, "", /*sequence=*/501), SourceEvent::kFlowProved);
+  const std::optional<SourceEvent> event = mirror_segment(false, kTcpAck, kStatusRequest, /*sequence=*/0x7000'0000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(event, SourceEvent::kStatusRequest), "kStatusRequest");
 }
 
 TEST_F(SourceNoticeTest, AServersOwnConnectionIsNotCountedAndNeedsNoClientHandshake) {
