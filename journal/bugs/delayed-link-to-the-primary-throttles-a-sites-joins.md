@@ -1,0 +1,14 @@
+# A delayed link to the primary throttles a site's joins
+
+**Found by:** a model tester, with three sites 30 ms apart and 1,000 joins per second.
+
+**Promise:** If only the link between the primary's site and a second one fails, new sessions there wait about 2 s. The delay below exceeds the layout's 60 ms, so no promise strictly covers it.
+
+**Trigger:** The round trip between the primary and one other voter rises to 290, 430 or 1,430 ms for 12 s.
+
+**Symptom:** That site establishes about half of its sessions or fewer for the whole fault, and the others are over 5 s late. Ticks slow from 3.7 to between 1 and 2.8 per second. The third voter reaches
+both others in time, but the primary keeps its role. This happened in 5 of 5 runs, and in 1 of 1 with 503db637. A cut link (2 runs) and a round trip of 150 ms (1 run) pass.
+
+**Cause, by reading:** `Primary::is_better_connected` accepts a link with any delay. The submitter's `DelayWindow` takes a delay above `kBaseDelayMax`, 240 ms, for a queue, and keeps its window small.
+
+**Fix:** None yet. The primary could hand over when that voter's replies are late, to the backup that reaches it; today it considers only the first backup. No test of the suite covers it.
