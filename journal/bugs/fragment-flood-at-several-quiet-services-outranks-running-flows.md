@@ -1,4 +1,4 @@
-# A fragment flood at several quiet services outranks running flows (open)
+# A fragment flood at several quiet services outranks running flows
 
 **Found by:** a model tester (overload). It is a regression of f87ef582, and breaks P4: a flood at one service does not block joins at another.
 
@@ -17,6 +17,6 @@ A flood at one port that repeats its flows takes about half of the datagrams in 
 **Cause:** From the code: `FlowAdmission::admit_later_fragments` ranks every datagram of a quiet service above `Rank::kRetry`, which running flows have.
 `add_fragment_demand` counts datagrams for each worker, whatever their size, so a few quiet services can spend the server's whole `fragment_packets_per_second`.
 
-**Fix:** None yet. The demand could count fragments, and a running flow could rank as high as a quiet service.
+**Fix:** A quiet service also gets under 40 later fragments per second. The case then delivered 560 of 560. A flood that stays below both rates at enough ports of one address still outranks running flows.
 
-**Test:** None yet.
+**Test:** `FloodOfLargeDatagrams.AtManyServicesLeavesARunningFlow`.

@@ -11,4 +11,7 @@ if the third voter's image is as new as the first one's, which prevents the seco
 
 **Cause:** Since [this fix](voter-lost-its-only-donor.md), `DeferredImage::take_read_request` discards the table before it reads the image again.
 
-**Fix:** None yet. The image could be merged into the table, with the loaded sessions as extra ones. No test of the suite covers it.
+**Fix:** The image is read again only if the table has no more sessions than the image had. The case then recovered 209,524. Either way the sessions that only the smaller copy has are lost;
+with two voters and a larger partial snapshot, the site again waits for the operator.
+
+**Test:** `VoterKeepsAPartialSnapshotThatExceedsItsImage`.

@@ -486,12 +486,13 @@ bool FlowAdmission::meter_packets(const Packet& packet, const rules::ServerLimit
          meter.measure(hash, packet.ip_length, get_flow_limits(), now_, count) != FlowRate::kNormal;
 }
 
-bool FlowAdmission::add_fragment_demand(const Packet& packet, const rules::ServerRef& server, uint16_t server_port) {
+bool FlowAdmission::add_fragment_demand(const Packet& packet, const rules::ServerRef& server, uint16_t server_port,
+                                        uint32_t count) {
   const Transport transport = packet.protocol == kProtocolTcp ? Transport::kTcp : Transport::kUdp;
   const uint64_t hash = state_.flow_hash(server.index, server.policy->find_service(transport, server_port).get_code());
   TokenBucket& demand = fragment_demands_[hash % fragment_demands_.size()];
-  demand.try_take(now_, kBucketSecond / 10, kBucketSecond);
-  return demand.get_debt(now_) <= kBucketSecond / 2;
+  return demand.try_take(now_, std::max(count, 4U) * (kBucketSecond / 40), kBucketSecond) &&
+         demand.get_debt(now_) <= kBucketSecond / 2;
 }
 
 // Anyone can forge a weak session and then send fragments from its address, so heavy and weak addresses rank lower.
@@ -517,7 +518,7 @@ Reason FlowAdmission::admit_later_fragments(const Packet& packet, uint32_t count
   };
   int lead = get_lead(rank);
   // A flood can earn Rank::kRetry, but cannot make its service quiet.
-  if (server_port != 0 && add_fragment_demand(packet, server, server_port) && rank != Rank::kOverAllowance) {
+  if (server_port != 0 && add_fragment_demand(packet, server, server_port, count) && rank != Rank::kOverAllowance) {
     lead = std::max(lead, get_lead(Rank::kRetry) + 1);
   }
   if (debt > SiteLimit::kBurstDebt + lead * (SiteLimit::kDebtMax - SiteLimit::kBurstDebt) / 10) {

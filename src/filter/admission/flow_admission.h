@@ -111,8 +111,9 @@ class FlowAdmission {
   /// Meters `count` packets like `packet` under `hash`. Returns whether that flow or address exceeds the guaranteed
   /// rate of `limits`.
   bool meter_packets(const Packet& packet, const rules::ServerLimits& limits, uint64_t hash, uint32_t count = 1);
-  /// Counts a fragmented datagram. Returns whether this worker gets under 10 of them per second for its service.
-  bool add_fragment_demand(const Packet& packet, const rules::ServerRef& server, uint16_t server_port);
+  /// Counts a datagram with `count` later fragments. Returns whether this worker gets under 10 such datagrams and 40
+  /// later fragments per second for its service.
+  bool add_fragment_demand(const Packet& packet, const rules::ServerRef& server, uint16_t server_port, uint32_t count);
   Reason admit_icmp(Candidate& candidate);
 
   RefusalCache refusal_cache_;

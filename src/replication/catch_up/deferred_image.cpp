@@ -53,7 +53,9 @@ void DeferredImage::update_replaced_image() {
     return node.id != peers_.get_local_id() && peers_.is_reachable(node.id) &&
            peers_.get_peer(node.id).summary.stored >= *restored_version_;
   };
-  const bool has_holder = store_.has_version() || std::ranges::any_of(peers_.get_roster().nodes, is_holder);
+  // The read discards the table, whose part of a snapshot may be the last copy of more sessions than the image has.
+  const bool has_holder = store_.has_version() || table_.get_counts().total > restored_session_count_ ||
+                          std::ranges::any_of(peers_.get_roster().nodes, is_holder);
   if (has_holder || loader_.get_donor()) source_time_ = clock_.get_now();
   local_.image_deferral = has_holder ? ImageDeferral::kNone : ImageDeferral::kProtected;
   is_read_due_ = clock_.poll_timer(std::max(source_time_, clock_.get_resume_time()), kDiscoveryTime);
@@ -64,7 +66,10 @@ void DeferredImage::update_deferral() {
     local_.image_deferral = ImageDeferral::kNone;
     return;
   }
-  if (store_.has_version() && peers_.is_voter(peers_.get_local_id())) restored_version_ = store_.get_applied();
+  if (store_.has_version() && peers_.is_voter(peers_.get_local_id())) {
+    restored_version_ = store_.get_applied();
+    restored_session_count_ = table_.get_counts().total;
+  }
   if (restored_version_) return update_replaced_image();
   if (local_.image_deferral == ImageDeferral::kNone) return;
   if (start_time_ == kNever) start_time_ = clock_.get_now();

@@ -15,7 +15,7 @@ namespace seawall::replication {
 /// image's sessions. A current node has them unless its view awaits a node, and keeps them even if it diverges.
 ///
 /// A voter that has given up its restored table for a snapshot is in the same state until it is verified. It reads the
-/// image again once no node with that table's version is left.
+/// image again once no node with that table's version is left, unless it has loaded more sessions than the image has.
 class DeferredImage {
  public:
   DeferredImage(Core& core, SnapshotLoader& loader);
@@ -41,6 +41,7 @@ class DeferredImage {
   std::optional<Version> superseding_version_;
   /// The version of the table that this voter has read from its image or adopted from its previous process.
   std::optional<Version> restored_version_;
+  size_t restored_session_count_ = 0;
   std::map<NodeId, uint64_t> holder_incarnations_;
   Instant start_time_ = kNever;
   /// The start of the first snapshot, until its speed has been checked.

@@ -254,6 +254,21 @@ TEST_F(RepeatedFragmentFlood, OfCompleteDatagramsLeavesOtherServices) {
   EXPECT_EQ(count_delivered_datagrams(0, 27'016), 10);
 }
 
+TEST(FloodOfLargeDatagrams, AtManyServicesLeavesARunningFlow) {
+  std::string services;
+  for (int port = 4000; port <= 4080; port += 2) services += "'udp/" + std::to_string(port) + "',";
+  FragmentSite site(1, "[[protected]]\nprefix = '198.18.0.0/16'\nservices = [" + services + "]");
+  const PacketSpec running = make_udp(parse_address("98.0.0.1"), 5000, make_wide_server(0), 4080);
+  site.send_fragments(build_fragments(running, 0));
+  for (uint32_t number = 1; number <= 1000; ++number, site.advance_time(4ms)) {
+    const PacketSpec flood =
+        make_udp(make_spoofed_address(number), 1024, make_wide_server(0), 4000 + 2 * (number % 40));
+    site.send_fragments(build_fragments(flood, number, 40, 64));
+    if (number % 10 == 0) site.send_fragments(build_fragments(running, number));
+  }
+  EXPECT_EQ(site.count_complete_datagrams(running.source), 101);
+}
+
 TEST(FloodOfLaterFragments, LeavesAnAllowedSourceWhoseFirstFragmentArrivesLast) {
   FragmentSite site(1, "[[rule]]\naction = 'allow'\nsource = '98.0.0.1'");
   site.nodes[0].test.context.overload_level = OverloadLevel::kModerate;

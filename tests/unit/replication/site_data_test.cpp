@@ -306,13 +306,14 @@ TEST_F(SiteDataTest, ForgottenPermitsStartNoSecondHistoryBesideAFilterWithData) 
   expect_wait("seawall restore");
 }
 
-TEST(TwoVoterDataTest, VoterReturnsToItsImageAfterTheLossOfItsOnlyDonor) {
-  TestCluster cluster{2, 1};
+/// Restarts the site from images, of which that of voter 1 has `later_count` more sessions.
+void restart_from_unequal_images(TestCluster& cluster, size_t later_count,
+                                 std::array<std::vector<SharedBytes>, 2>& images) {
   cluster.start_all();
   cluster.options.bootstrap_deadline = Instant::min();
-  std::array<std::vector<SharedBytes>, 2> images;
   for (const NodeId voter : {0, 1}) {
-    ASSERT_EQ(cluster.insert_sessions(kStoredCount, ProofLevel::kStrong), kStoredCount);
+    const size_t count = voter == 0 ? kStoredCount : later_count;
+    ASSERT_EQ(cluster.insert_sessions(count, ProofLevel::kStrong), count);
     cluster.start_node(voter);  // Its new image lacks the earlier log.
     ASSERT_TRUE(cluster.run_until([&] { return cluster.are_all_ready(); }));
     cluster.run_for(1s);
@@ -324,6 +325,12 @@ TEST(TwoVoterDataTest, VoterReturnsToItsImageAfterTheLossOfItsOnlyDonor) {
     for (const SharedBytes& record : images.at(voter))
       ASSERT_TRUE(cluster.get_node(voter).replica.restore_record(*record));
   }
+}
+
+TEST(TwoVoterDataTest, VoterReturnsToItsImageAfterTheLossOfItsOnlyDonor) {
+  TestCluster cluster{2, 1};
+  std::array<std::vector<SharedBytes>, 2> images;
+  ASSERT_NO_FATAL_FAILURE(restart_from_unequal_images(cluster, kStoredCount, images));
   bool is_loading = false;
   cluster.get_node(1).part_transmission_time = 100ms;
   cluster.get_node(0).event_listener = [&](const Event& event) {
@@ -338,6 +345,21 @@ TEST(TwoVoterDataTest, VoterReturnsToItsImageAfterTheLossOfItsOnlyDonor) {
   for (const SharedBytes& record : images.at(0)) ASSERT_TRUE(replica.restore_record(*record));
   ASSERT_TRUE(cluster.run_until([&] { return cluster.are_all_ready(); }, 9s));
   EXPECT_EQ(cluster.get_node(2).table.get_counts().total, kStoredCount);
+}
+
+TEST(TwoVoterDataTest, VoterKeepsAPartialSnapshotThatExceedsItsImage) {
+  TestCluster cluster{2, 1};
+  std::array<std::vector<SharedBytes>, 2> images;
+  ASSERT_NO_FATAL_FAILURE(restart_from_unequal_images(cluster, 800, images));
+  cluster.get_node(1).part_transmission_time = 100ms;
+  TestNode& voter = cluster.get_node(0);
+  ASSERT_TRUE(cluster.run_until([&] { return voter.table.get_counts().total > kStoredCount; }));
+  ASSERT_LT(voter.table.get_counts().total, 800);
+  cluster.options.stored_rules.reset();
+  cluster.start_node(1);
+  cluster.run_for(500ms);
+  EXPECT_FALSE(voter.replica.take_image_request());
+  EXPECT_GT(voter.table.get_counts().total, kStoredCount);
 }
 
 /// A tracker is added, and all other nodes return with disks from before that.
