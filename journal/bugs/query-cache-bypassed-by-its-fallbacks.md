@@ -13,4 +13,4 @@
 
 **Cost:** 0.5 MiB per filter. A flood of a few fixed flows starts the cache only above the port's rate at one filter.
 
-**Still open:** At 30 packets per second, the cache stayed empty in 1 of 3 runs after the fix, and at 60 in 0 of 3. A Minecraft token from the cache is useless once the replies expire, 3 to 5 s after the flood.
+**Later fixes:** [A limited Source server](query-cache-stays-empty-at-a-limited-server.md), [Minecraft tokens](minecraft-token-after-a-flood.md), [fixed flows](light-query-flood-on-fixed-flows.md) and [a stalling tracker](query-cache-beside-a-stalling-tracker.md).

@@ -86,6 +86,12 @@ class Filter {
   /// Overwrites `datagram`, which is to be challenged, with the challenge. Returns the part to send.
   std::span<uint8_t> rewrite_as_challenge(std::span<uint8_t> datagram);
 
+  /// Call it between batches, also without traffic. See QueryResponder::renew_replies.
+  void renew_query_replies(const BatchContext& context, absl::FunctionRef<void(const Endpoint&)> send_packets) {
+    if (!get_query_responder().is_renewal_due(context.now) || context.local_bypass || context.rules == nullptr) return;
+    begin_batch(context);
+    get_query_responder().renew_replies(send_packets);
+  }
   /// It has the replies and probes that the batches have generated.
   QueryResponder& get_query_responder() { return admission_.get_query_responder(); }
   const QueryResponder& get_query_responder() const { return admission_.get_query_responder(); }

@@ -31,11 +31,18 @@ struct FloodedPort {
   TokenBucket admitted_flow_cookies;  ///< For those of them in a flow that has reached the server.
   TokenBucket reply_bytes;            ///< The port's share of the site's limit.
   std::atomic<Instant> next_scan_time;
+  std::atomic<Instant> next_renewal_record_time;
   std::atomic<Instant> reply_expiry;  ///< Of one of the cached replies.
   std::atomic<Instant> pause_end;     ///< Of the pause, in which the server gets only the queries of known addresses.
   std::atomic<uint32_t> pause_epoch;
   std::atomic<bool> pauses_all_queries;                    ///< The budget was contended at the start of the pause.
   std::array<ProbeState, rules::kPatternCountMax> probes;  ///< By QueryKey::query_index.
+};
+
+/// Two estimates of the site's queries to one port, from those that this filter receives.
+struct PortMeters {
+  TokenBucket lower_estimate;  ///< The other filters have no flow that repeats its query.
+  TokenBucket upper_estimate;  ///< Each of them has as many queries as this one.
 };
 
 /// A set-associative table of FloodedPort.
@@ -63,8 +70,8 @@ class FloodedPortTable {
     return nullptr;
   }
 
-  /// Returns the meter of a port whose service has a `port_flood_rate`. Ports share them by their hash.
-  TokenBucket& find_meter(const Endpoint& server) const {
+  /// Returns the meters of a port whose service has a `port_flood_rate`. Ports share them by their hash.
+  PortMeters& find_meters(const Endpoint& server) const {
     return meters_[reduce_to_range(hash_port(server), meters_.size())];
   }
 
@@ -83,7 +90,7 @@ class FloodedPortTable {
 
   const KeyedHash& hash_;
   /// Any such port has a meter, so that quiet ones take no entry of ports_.
-  HugeArray<TokenBucket> meters_{size_t{1} << 18};
+  HugeArray<PortMeters> meters_{size_t{1} << 18};
   HugeArray<FloodedPort> ports_{kPortCount};
   /// Parallel to ports_, so that the look-up of an absent port reads 32 bytes and not a cache line per way.
   mutable std::vector<std::atomic<uint64_t>> key_hashes_ = std::vector<std::atomic<uint64_t>>(kPortCount);

@@ -30,7 +30,7 @@ struct QueryCache {
   ReplyCache replies;
   FloodedPortTable ports;
   ReflectionLimiter limiter;
-  /// The flows that have recently queried a service with a `port_flood_rate`.
+  /// The flows that have recently queried a service with a `port_flood_rate`, each with a hash of its last query.
   PairCache recent_flows{size_t{1} << 14, FlowCache::to_time(std::chrono::seconds(2))};
 };
 

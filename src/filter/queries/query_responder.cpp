@@ -1,6 +1,7 @@
 #include "filter/queries/query_responder.h"
 
 #include "packet/ip_builder.h"
+#include "packet/parser.h"
 
 namespace seawall::filter {
 namespace {
@@ -11,13 +12,17 @@ using rules::QueryChallenge;
 
 /// A port is flooded while its queries exceed the budget by this much, as a contended budget is.
 constexpr BucketTime kFloodDebt = kBucketSecond * 3 / 10;
-/// Longer than a cookie is valid, so that its query is still answered after a flood has ended.
+/// From the last scan of a port, also that of a renewal.
 constexpr Duration kActiveDuration = 10s;
 constexpr Duration kScanInterval = 2ms;
 /// A reply is renewed from this age on. Each filter adds its own jitter, so that usually one of them probes.
 constexpr Duration kRenewalAge = 1500ms;
 constexpr Duration kRenewalJitter = 500ms;
 constexpr Duration kProbeInterval = 1s;
+/// The server would ignore a filter's cookie, which clients use for 30 s. So replies are renewed after a flood too.
+constexpr Duration kRenewalRecordInterval = 1s;
+constexpr Duration kRenewalDuration = 30s + kRenewalRecordInterval;
+constexpr Duration kRenewalScanInterval = 100ms;
 /// A server that limits its own replies, as Quake 3 does to one per 100 ms, would drop the probes along with the flood.
 /// So at the start of each epoch, all filters pause the queries of the flood that the cache does not answer.
 constexpr Duration kPauseDuration = 300ms;
@@ -55,6 +60,22 @@ uint32_t find_flood_rate(const Candidate& candidate) {
   return candidate.rate;
 }
 
+/// Returns the slot for the query of `candidate`, or null.
+const ReplyCache::Slot* find_own_slot(const ReplyCache& replies, const Candidate& candidate) {
+  const std::span<const CachedQuery> queries = candidate.service->profile->get_cached_queries();
+  for (size_t index = 0; index < queries.size(); ++index) {
+    if (match_query(queries[index], candidate.packet->get_payload()))
+      return replies.find_slot({get_server(*candidate.packet), index});
+  }
+  return nullptr;
+}
+
+/// Returns whether the server has just challenged a probe for `slot`, which may be null, and has not answered since.
+bool has_open_challenge(const ReplyCache::Slot* slot, Instant now) {
+  return slot != nullptr && slot->get_challenge_time() > slot->get_answer_time() &&
+         now < slot->get_challenge_time() + kProbeInterval;
+}
+
 }  // namespace
 
 void GeneratedPacket::prepend_link_header(ByteView query_datagram) {
@@ -67,6 +88,7 @@ void GeneratedPacket::prepend_link_header(ByteView query_datagram) {
 void QueryResponder::begin_batch(const BatchContext& context) {
   rules_ = context.rules;
   now_ = context.now;
+  next_hop_ = context.next_hop;
   filters_in_use_ = context.filters_in_use;
   const rules::SiteLimits& limits = rules_->get_spec().site;
   is_enabled_ = cache_.has_receiver && limits.query_reply_bytes_per_second != 0 &&
@@ -77,22 +99,22 @@ void QueryResponder::begin_batch(const BatchContext& context) {
 bool QueryResponder::try_answer_at_port(Candidate& candidate, bool is_contended) {
   const Packet& query = *candidate.packet;
   const BucketTime now = to_bucket_time(now_);
-  const bool exceeds_port_flood_rate = candidate.service->port_flood_rate != 0 && add_port_query(candidate);
-  if (!is_contended && !is_active_ && !exceeds_port_flood_rate && candidate.load_level < kMeteredLoadLevel)
-    return false;
+  const PortLoad load = candidate.service->port_flood_rate != 0 ? add_port_query(candidate) : PortLoad{};
+  if (!is_contended && !is_active_ && !load.may_exceed_rate && candidate.load_level < kMeteredLoadLevel) return false;
   const uint32_t flood_rate = find_flood_rate(candidate);
-  const bool has_own_flood_rate =
-      flood_rate < candidate.rate || (exceeds_port_flood_rate && is_cached_query(candidate));
+  const bool has_own_flood_rate = flood_rate < candidate.rate || (load.exceeds_rate && is_cached_query(candidate));
   const bool is_busy = is_contended || (has_own_flood_rate && candidate.load_level >= kMeteredLoadLevel);
-  FloodedPort* port = cache_.ports.find_port(get_server(query), is_busy || exceeds_port_flood_rate, now);
+  FloodedPort* port = cache_.ports.find_port(get_server(query), is_busy || load.may_exceed_rate, now);
   if (port == nullptr || query.fragment != Fragment::kNone || !is_valid_source(query.source) ||
       rules_->find_prefix(query.destination)->mode != rules::Mode::kEnforce) {
     return false;
   }
-  if (exceeds_port_flood_rate) port->offered_queries.spend_until(now + kBucketSecond);
+  if (load.exceeds_rate) port->offered_queries.spend_until(now + kBucketSecond);
   const bool is_flooded = add_offered_query(candidate, *port, flood_rate, is_busy);
-  if (is_flooded) send_due_probes(candidate, *port, is_contended, has_own_flood_rate);
-  if (const std::optional<Reason> reason = answer_query(candidate, *port, is_flooded)) {
+  if (is_flooded || load.may_exceed_rate) send_due_probes(candidate, *port, is_contended, has_own_flood_rate);
+  if (const std::optional<Reason> reason = !is_flooded && load.may_exceed_rate
+                                               ? answer_unrefused_query(candidate, *port, load.is_same_query)
+                                               : answer_query(candidate, *port, is_flooded)) {
     candidate.reason = *reason;
     return true;
   }
@@ -105,15 +127,23 @@ bool QueryResponder::try_answer_at_port(Candidate& candidate, bool is_contended)
   return false;
 }
 
-bool QueryResponder::add_port_query(const Candidate& candidate) {
+QueryResponder::PortLoad QueryResponder::add_port_query(const Candidate& candidate) {
   const FlowCache::Time time = FlowCache::to_time(now_);
-  bool is_repetition = false;
+  PortLoad load;
+  std::optional<uint32_t> last_query_hash;
   if (candidate.load_level < kLoadLevelMax) {  // A heavy flood would only evict the other ports' flows.
-    is_repetition = cache_.recent_flows.find_value(candidate.flow_hash, time).has_value();
-    cache_.recent_flows.insert_pair(candidate.flow_hash, time, 0);
+    const auto query_hash = static_cast<uint32_t>(
+        std::hash<std::string_view>{}(to_string_view(candidate.packet->get_payload())) % PairCache::kValueLimit);
+    last_query_hash = cache_.recent_flows.find_value(candidate.flow_hash, time);
+    load.is_same_query = last_query_hash == query_hash;
+    cache_.recent_flows.insert_pair(candidate.flow_hash, time, query_hash);
   }
-  return add_metered_query(cache_.ports.find_meter(get_server(*candidate.packet)), candidate.service->port_flood_rate,
-                           filters_in_use_, to_bucket_time(now_), is_repetition);
+  PortMeters& meters = cache_.ports.find_meters(get_server(*candidate.packet));
+  const uint32_t rate = candidate.service->port_flood_rate;
+  const BucketTime now = to_bucket_time(now_);
+  load.exceeds_rate = add_metered_query(meters.lower_estimate, rate, filters_in_use_, now, last_query_hash.has_value());
+  load.may_exceed_rate = load.exceeds_rate || add_metered_query(meters.upper_estimate, rate, filters_in_use_, now);
+  return load;
 }
 
 bool QueryResponder::has_fresh_reply(const Candidate& candidate) const {
@@ -126,13 +156,8 @@ bool QueryResponder::has_fresh_reply(const Candidate& candidate) const {
 }
 
 bool QueryResponder::has_recent_answer(const Candidate& candidate) const {
-  const std::span<const CachedQuery> queries = candidate.service->profile->get_cached_queries();
-  for (size_t index = 0; index < queries.size(); ++index) {
-    if (!match_query(queries[index], candidate.packet->get_payload())) continue;
-    const ReplyCache::Slot* slot = cache_.replies.find_slot({get_server(*candidate.packet), index});
-    return slot != nullptr && now_ < slot->get_answer_time() + ReplyCache::kLifetime;
-  }
-  return false;
+  const ReplyCache::Slot* slot = find_own_slot(cache_.replies, candidate);
+  return slot != nullptr && now_ < slot->get_answer_time() + ReplyCache::kLifetime;
 }
 
 bool QueryResponder::add_offered_query(const Candidate& candidate, FloodedPort& port, uint32_t flood_rate,
@@ -148,7 +173,7 @@ bool QueryResponder::add_offered_query(const Candidate& candidate, FloodedPort& 
 }
 
 void QueryResponder::send_due_probes(const Candidate& candidate, FloodedPort& port, bool is_contended,
-                                     bool has_own_flood_rate) {
+                                     bool has_own_flood_rate, bool is_renewal) {
   if (Instant due_time = port.next_scan_time.load(std::memory_order_relaxed);
       now_ < due_time ||
       !port.next_scan_time.compare_exchange_strong(due_time, now_ + kScanInterval, std::memory_order_relaxed)) {
@@ -167,12 +192,14 @@ void QueryResponder::send_due_probes(const Candidate& candidate, FloodedPort& po
     if (!profile.is_query(query.probe, query.probe.size())) continue;
     const QueryKey key{get_server(*candidate.packet), index};
     const ReplyCache::Slot* slot = cache_.replies.find_slot(key);
-    if (port.pause_epoch.exchange(epoch, std::memory_order_relaxed) != epoch) {
+    if (is_renewal && (query.challenge == QueryChallenge::kNone || slot == nullptr)) continue;
+    if (!is_renewal && port.pause_epoch.exchange(epoch, std::memory_order_relaxed) != epoch) {
       port.pauses_all_queries.store(is_contended, std::memory_order_relaxed);
       port.pause_end.store(now_ + kPauseDuration, std::memory_order_relaxed);
     }
     if (slot != nullptr && now_ < slot->get_reply_time() + renewal_age) {
       port.reply_expiry.store(slot->get_reply_time() + ReplyCache::kLifetime, std::memory_order_relaxed);
+      if (!is_renewal && query.challenge != QueryChallenge::kNone) record_renewal(candidate, port);
       continue;
     }
 
@@ -184,18 +211,69 @@ void QueryResponder::send_due_probes(const Candidate& candidate, FloodedPort& po
     // A challenge does not count for the flood's own query in a pause, which is its only chance of a reply.
     const bool is_paused = port.is_paused(now_, has_own_flood_rate);
     const bool needs_answer = is_paused && match_query(query, candidate.packet->get_payload());
+    // The other queries leave the server's tokens to that one until its challenge is answered.
+    if (is_paused && !needs_answer && has_open_challenge(find_own_slot(cache_.replies, candidate), now_)) continue;
     const bool has_reaction =
         slot != nullptr && now_ < (needs_answer ? slot->get_answer_time() : slot->get_write_time()) + kProbeInterval;
     if (!has_cookie && (has_reaction || now_ < send_time + (is_paused ? kPausedProbeInterval : kProbeInterval)))
       continue;
     if (charger_.charge_attempt(candidate, Rank::kVerified) != Reason::kQuery) return;
     probe.send_time.store(now_, std::memory_order_relaxed);
-    probe.awaits_challenge.store(!has_cookie, std::memory_order_relaxed);
-    const ProbeToken token = has_cookie ? slot->get_challenged_token()
-                                        : ProbeToken::compute(cache_.probe_key.get_keys().current, key, epoch, random);
+    // A limited server may have a token for only one packet, so a repetition continues any filter's exchange.
+    const bool uses_cookie = has_cookie || has_open_challenge(slot, now_);
+    probe.awaits_challenge.store(!uses_cookie, std::memory_order_relaxed);
+    const ProbeToken token = uses_cookie ? slot->get_challenged_token()
+                                         : ProbeToken::compute(cache_.probe_key.get_keys().current, key, epoch, random);
     probe_count_.add(1);
     generate_packet(candidate, token.get_source(candidate.packet->is_ipv4()), key.server,
-                    build_probe(query, token, has_cookie ? std::optional(slot->get_cookie()) : std::nullopt));
+                    build_probe(query, token, uses_cookie ? std::optional(slot->get_cookie()) : std::nullopt));
+  }
+}
+
+void QueryResponder::record_renewal(const Candidate& candidate, FloodedPort& port) {
+  if (now_ < port.next_renewal_record_time.load(std::memory_order_relaxed)) return;
+  port.next_renewal_record_time.store(now_ + kRenewalRecordInterval, std::memory_order_relaxed);
+  renewals_[&port] = {.next_hop = next_hop_, .flow_hash = candidate.flow_hash, .end_time = now_ + kRenewalDuration};
+  new_renewals_.emplace_back(&port, candidate.packet);
+}
+
+void QueryResponder::Renewal::store_query(const Packet& query, ByteView query_datagram) {
+  std::array<uint8_t, kIpv6HeaderSize + kUdpHeaderSize> headers{};
+  const size_t size = write_ip_packet({.source = query.source,
+                                       .destination = query.destination,
+                                       .source_port = query.source_port,
+                                       .destination_port = query.destination_port},
+                                      headers);
+  datagram.assign(query_datagram.data(), query.ip_header);
+  datagram.insert(datagram.end(), headers.data(), headers.data() + size);
+}
+
+void QueryResponder::renew_replies(absl::FunctionRef<void(const Endpoint&)> send_packets) {
+  next_renewal_time_ = now_ + kRenewalScanInterval;
+  absl::erase_if(renewals_, [this](const auto& entry) { return !is_enabled_ || now_ >= entry.second.end_time; });
+  for (const auto& [port, renewal] : renewals_) {
+    // While the flood lasts, its queries cause the probes.
+    if (now_ < port->next_scan_time.load(std::memory_order_relaxed) + kRenewalScanInterval / 2) continue;
+    Packet query{};
+    if (parse_datagram(renewal.datagram, query) != ParseResult::kOk) continue;
+    const rules::CompiledPrefix* prefix = rules_->find_prefix(query.destination);
+    if (prefix == nullptr || prefix->mode != rules::Mode::kEnforce ||
+        cache_.ports.find_port(get_server(query), /*may_insert=*/false, to_bucket_time(now_)) != port) {
+      continue;
+    }
+    Candidate candidate{};
+    candidate.packet = &query;
+    candidate.server = rules_->find_server(*prefix, query.destination);
+    candidate.flow_hash = renewal.flow_hash;
+    candidate.service = &candidate.server.policy->find_service(Transport::kUdp, query.destination_port);
+    if (!candidate.service->is_open) continue;
+    charger_.select_budget(candidate, TrafficClass::kQuery);
+    if (candidate.rate == 0) continue;
+    charger_.add_load(candidate, /*is_repetition=*/true);
+    send_due_probes(candidate, *port, /*is_contended=*/false, /*has_own_flood_rate=*/false, /*is_renewal=*/true);
+    if (packet_count_ == 0) continue;
+    prepend_link_headers([&renewal](const Packet& /*query*/) { return ByteView(renewal.datagram); });
+    send_packets(renewal.next_hop);
   }
 }
 
@@ -241,6 +319,16 @@ std::optional<Reason> QueryResponder::answer_query(const Candidate& candidate, F
     return is_challenged ? Reason::kChallenged : reason;
   }
   return std::nullopt;
+}
+
+std::optional<Reason> QueryResponder::answer_unrefused_query(const Candidate& candidate, FloodedPort& port,
+                                                             bool is_same_query) {
+  // Above the limit on reflection, a client needs the server's own cookie. So only a flow that ignores challenges gets
+  // one from a filter.
+  const Packet& packet = *candidate.packet;
+  const bool needs_server = is_a2s_request(packet) && (!is_same_query || read_a2s_cookie(packet) != 0);
+  const std::optional<Reason> reason = answer_query(candidate, port, /*is_flooded=*/!needs_server);
+  return reason == Reason::kReflectionLimit ? std::nullopt : reason;
 }
 
 bool QueryResponder::may_have_server_cookie(const Candidate& candidate, FloodedPort& port) const {

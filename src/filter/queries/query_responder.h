@@ -1,7 +1,11 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <deque>
+#include <vector>
 
 #include "filter/admission/budget_charger.h"
 #include "filter/counters.h"
@@ -49,7 +53,14 @@ class QueryResponder {
       GeneratedPacket& packet = packets_[completed_count_];
       packet.prepend_link_header(get_datagram(*packet.query));
     }
+    for (const auto& [port, query] : new_renewals_) renewals_[port].store_query(*query, get_datagram(*query));
+    new_renewals_.clear();
   }
+
+  bool is_renewal_due(Instant now) const { return !renewals_.empty() && now >= next_renewal_time_; }
+  /// Probes the ports whose flood has ended while the filters' cookies are still valid. After the probes of each port,
+  /// it calls `send_packets` with their next hop, which must take them. begin_batch must precede it.
+  void renew_replies(absl::FunctionRef<void(const Endpoint&)> send_packets);
 
   /// Calls `visit` with each completed packet, and frees them all. Their memory is intact until the next batch.
   template <typename Visit>
@@ -67,18 +78,42 @@ class QueryResponder {
   /// It starts just below rules::CachedQuery::kFloodRateMin.
   static constexpr LoadLevel kMeteredLoadLevel = 2;
 
+  /// How a port's queries compare with its service's `port_flood_rate`.
+  struct PortLoad {
+    bool exceeds_rate = false;
+    bool may_exceed_rate = false;  ///< It does if the other filters have flows like this filter's.
+    bool is_same_query = false;    ///< The query equals the last one of its flow.
+  };
+
+  /// What a probe needs if no query causes it.
+  struct Renewal {
+    /// Sets `datagram` to the headers of `query`, which is in `query_datagram`.
+    void store_query(const Packet& query, ByteView query_datagram);
+
+    Bytes datagram;
+    Endpoint next_hop;
+    uint64_t flow_hash = 0;
+    Instant end_time;
+  };
+
   bool try_answer_at_port(Candidate& candidate, bool is_contended);
   /// Charges the query to the port, which bears `flood_rate` of them. Returns whether the port is flooded. `is_busy`
   /// says that its service may be.
   bool add_offered_query(const Candidate& candidate, FloodedPort& port, uint32_t flood_rate, bool is_busy) const;
-  /// Counts the query, and returns whether its port exceeds its service's `port_flood_rate`, which is not 0.
-  bool add_port_query(const Candidate& candidate);
+  /// Counts the query at its port, whose service's `port_flood_rate` is not 0.
+  PortLoad add_port_query(const Candidate& candidate);
   bool has_fresh_reply(const Candidate& candidate) const;
   /// Returns whether the server has recently answered a probe like the query.
   bool has_recent_answer(const Candidate& candidate) const;
-  void send_due_probes(const Candidate& candidate, FloodedPort& port, bool is_contended, bool has_own_flood_rate);
+  /// With `is_renewal`, the port has no flood, and only the replies that need a cookie are probed.
+  void send_due_probes(const Candidate& candidate, FloodedPort& port, bool is_contended, bool has_own_flood_rate,
+                       bool is_renewal = false);
+  /// Makes renew_replies probe `port` for as long as a cookie from now is valid.
+  void record_renewal(const Candidate& candidate, FloodedPort& port);
   /// Returns the reason of the query, or nothing if the cache cannot answer it.
   std::optional<Reason> answer_query(const Candidate& candidate, FloodedPort& port, bool is_flooded);
+  /// The same for a port that only may be flooded. It refuses no query, because an honest monitor looks the same.
+  std::optional<Reason> answer_unrefused_query(const Candidate& candidate, FloodedPort& port, bool is_same_query);
   /// Returns whether the server knows the cookie of the A2S request, which is not from a filter, or may know it.
   bool may_have_server_cookie(const Candidate& candidate, FloodedPort& port) const;
   /// Returns whether the client may use a cookie for this A2S request in another one that only the server can answer.
@@ -99,6 +134,7 @@ class QueryResponder {
   BudgetCharger& charger_;
   const rules::RuleSet* rules_ = nullptr;
   Instant now_;
+  Endpoint next_hop_;
   uint32_t filters_in_use_ = 1;
   bool is_enabled_ = false;
   bool is_active_ = false;
@@ -106,6 +142,9 @@ class QueryResponder {
   std::deque<GeneratedPacket> packets_;
   size_t packet_count_ = 0;
   size_t completed_count_ = 0;
+  absl::flat_hash_map<FloodedPort*, Renewal> renewals_;
+  std::vector<std::pair<FloodedPort*, const Packet*>> new_renewals_;  ///< They lack their datagram.
+  Instant next_renewal_time_;
   Counter probe_count_;
   Counter reply_byte_count_;
   Counter site_limit_count_;

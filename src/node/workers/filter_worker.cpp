@@ -67,6 +67,10 @@ void FilterWorker::process_datagrams(std::span<const Datagram> datagrams, const 
     }
   }
   if (!fragment_buffer_.is_empty()) sweep_fragments(view);
+  filter_.renew_query_replies(context_, [&](const Endpoint& next_hop) {
+    context_.next_hop = next_hop;
+    send_output(*view.cluster);
+  });
 }
 
 void FilterWorker::sweep_fragments(const BatchView& view) {
@@ -90,6 +94,7 @@ void FilterWorker::reserve_output(size_t added_count) {
 }
 
 void FilterWorker::send_output(const ClusterConfig& cluster) {
+  const auto forwarded_count = static_cast<ptrdiff_t>(output_count_);
   filter_.get_query_responder().take_packets([&](const filter::GeneratedPacket& packet) {
     set_mac_addresses(packet.datagram.data(), cluster.next_hop_mac, cluster.filter_mac);
     reserve_output(1);
@@ -97,6 +102,10 @@ void FilterWorker::send_output(const ClusterConfig& cluster) {
     output_flow_hashes_[output_count_++] = static_cast<uint32_t>(packet.flow_hash);
   });
   if (output_count_ != 0) {
+    // Generated packets go first. Otherwise a limited server would spend each token on the query that caused a probe.
+    std::rotate(output_.data(), output_.data() + forwarded_count, output_.data() + output_count_);
+    uint32_t* hashes = output_flow_hashes_.data();
+    std::rotate(hashes, hashes + forwarded_count, hashes + output_count_);
     port_->send_flows({output_.data(), output_count_}, {output_flow_hashes_.data(), output_count_}, context_.next_hop);
     send_failure_count_.set(port_->get_counters().send_failure_count);
   }

@@ -28,6 +28,8 @@ constexpr Duration kSamplingBacklogAgeMin = 10ms;
 constexpr Duration kSamplingDuration = 500ms;
 constexpr Duration kStallDurationMin = 200ms;
 constexpr Duration kStallRecoveryDuration = 1s;
+/// The token of an older reply to a probe may have expired, and filters would count the reply as a guess.
+constexpr Duration kProbeReplyAgeMax = 3s;
 /// Within one iteration, summaries are confirmed in batches of at least this size, so that their cache misses overlap.
 constexpr size_t kOwnedCountMin = 64;
 constexpr size_t kBacklogSizeMax = 65536;
@@ -79,7 +81,7 @@ TrackerWorker::TrackerWorker(const TrackerWorkerOptions& options, TrackerHintQue
 }
 
 void TrackerWorker::run_until_stopped(WorkerHandle& handle) {
-  previous_batch_time_ = read_clock();
+  previous_batch_time_ = mirror_empty_time_ = read_clock();
   Duration timeout{};
   Instant read_start;  // Precedes the reads of an iteration, which a stall may separate from its `view.now`.
   while (handle.is_running()) {
@@ -128,6 +130,7 @@ void TrackerWorker::run_until_stopped(WorkerHandle& handle) {
     submit_confirmations(handle);
     publish_counters();
     sample_rates(view.now);
+    if (mirror_port_->get_backlog_age() == 0ns) mirror_empty_time_ = std::max(mirror_empty_time_, read_start);
     read_start = view.now;
     if (is_busy_ && backlog_age == 0ns)
       std::this_thread::sleep_for(std::min(view.now + kBusyReadInterval - read_clock(), kBusyReadInterval));
@@ -232,9 +235,13 @@ void TrackerWorker::process_payloads(std::span<const ByteView> payloads, const B
   const auto restored =
       shedder_.is_active() ? shedder_.finish_batch(summaries) : std::span<const tracker::FlowSummary>();
   if (!is_mirror_outdated_) queue_expected_replies(intake_.get_requests(), view.now);
-  intake_.get_probe_reply_collector().take_replies(view.now, [&](const ProbeReply& reply) {
-    // After a stall, a reply's age is unknown. Filters repeat the probe.
-    if (view.now >= late_until_ && hint_queues_.probe_replies.push(reply)) hint_queues_.wakeup.notify();
+  intake_.get_probe_reply_collector().take_replies(view.now, [&](ProbeReply reply) {
+    // The reply may have waited in the port for the whole stall.
+    if (const Duration age = view.now - mirror_empty_time_; view.now < late_until_ && age > kStallDurationMin) {
+      if (age >= kProbeReplyAgeMax) return;
+      reply.age_milliseconds = static_cast<uint16_t>(age / 1ms);
+    }
+    if (hint_queues_.probe_replies.push(reply)) hint_queues_.wakeup.notify();
   });
   queue_source_notices(intake_.get_source_notices());
   for (const SessionKey& key : intake_.get_fragment_senders()) fragment_senders_.record_session(key);

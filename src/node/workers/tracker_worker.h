@@ -105,7 +105,8 @@ class TrackerWorker {
   std::optional<uint64_t> cluster_generation_;
   std::bitset<kNodeCountMax> usable_trackers_;
   Instant previous_batch_time_;
-  Instant late_until_;  ///< Before this, input may have waited in a socket during a stall.
+  Instant mirror_empty_time_;  ///< Every copy that arrived before this has been read.
+  Instant late_until_;         ///< Before this, input may have waited in a socket during a stall.
   /// The port has not been empty since a stall of at least the shortest idle timeout. Until it is, or until
   /// `late_until_`, its input proves no flow whose idle timeout has passed since `stall_start_`. Mirrored packets still
   /// count as hits.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "filter/queries/probe_reply_receiver.h"
 #include "packet/parser.h"
@@ -56,11 +57,7 @@ class QuerySite : public TestFilter {
       const Packet packet = parse(generated.datagram);
       const std::string text(to_string_view(packet.get_payload()));
       if (is_probe_address(packet.source)) {
-        last_probe = {{packet.source, packet.destination, packet.source_port, packet.destination_port},
-                      {text.begin(), text.end()}};
-        for (const std::string& reply : deliver_query(text)) {
-          report_reply(last_probe.key, reply.size() > kProbeReplySizeMax ? "" : reply);
-        }
+        deliver_probe(packet);
         return;
       }
       EXPECT_EQ((Endpoint{packet.source, packet.source_port}), server);
@@ -87,6 +84,17 @@ class QuerySite : public TestFilter {
     }
   }
 
+  /// Advances the time by `duration` without any packet.
+  void run_idle(Duration duration) {
+    for (const Instant end = context.now + duration; context.now < end; context.now += 10ms) {
+      table.set_clock({Tick{static_cast<uint32_t>(context.now.time_since_epoch() / kTickDuration)}});
+      filter.renew_query_replies(context, [this](const Endpoint& /*next_hop*/) {
+        filter.get_query_responder().take_packets(
+            [this](const GeneratedPacket& generated) { deliver_probe(parse(generated.datagram)); });
+      });
+    }
+  }
+
   static Address make_random_address(uint32_t number) { return make_spoofed_address(number * 2'654'435'761U >> 8); }
 
   ProbeReplyReceiver receiver{state};
@@ -109,6 +117,15 @@ class QuerySite : public TestFilter {
     Packet packet{};
     EXPECT_EQ(parse_datagram(datagram, packet), ParseResult::kOk);
     return packet;
+  }
+
+  void deliver_probe(const Packet& packet) {
+    const std::string text(to_string_view(packet.get_payload()));
+    last_probe = {{packet.source, packet.destination, packet.source_port, packet.destination_port},
+                  {text.begin(), text.end()}};
+    for (const std::string& reply : deliver_query(text)) {
+      report_reply(last_probe.key, reply.size() > kProbeReplySizeMax ? "" : reply);
+    }
   }
 
   Datagrams deliver_query(const std::string& query) {
@@ -233,6 +250,35 @@ TEST(QueryCache, AnswersMinecraftOnlyWithItsOwnCookie) {
   EXPECT_EQ(site.send_query({kPlayer, 40'001}, request), std::nullopt);
   site.context.now += 1500ms;  // The flood has ended, but the server would not accept that cookie.
   EXPECT_THAT(site.send_query(kBrowser, request + "\0\0\0\0"s), Optional("\0SESSsplitnum\0\x80\0first"s));
+}
+
+TEST(QueryCache, AcceptsItsCookiesFor30SecondsAfterTheFlood) {
+  QuerySite site;
+  site.send_flood(kHandshake, 2500ms);
+  const std::string request = "\xfe\xfd\x00SESS"s + encode_cookie(site.send_query(kBrowser, kHandshake)->substr(5));
+  const std::string a2s_request = kInfoRequest + site.send_query(kBrowser, kInfoRequest).value().substr(5);
+  site.server_name = "second";
+  site.run_idle(30s);
+  EXPECT_THAT(site.send_query(kBrowser, request), Optional("\0SESSsecond"s));
+  EXPECT_THAT(site.send_query(kBrowser, a2s_request), Optional(kHeader + "Isecond"));
+
+  site.run_idle(1s);
+  const uint64_t probe_count = site.filter.get_query_responder().get_probe_count();
+  site.run_idle(10s);
+  EXPECT_EQ(site.filter.get_query_responder().get_probe_count(), probe_count);
+}
+
+TEST(QueryCache, RenewsNoReplyThatTheRulesExclude) {
+  for (const std::string rules : {"[site]\nquery_reply_bytes_per_second = 0", "[modes]\n'203.0.113.10' = 'observe'",
+                                  "[limits.default]\nquery_packets_per_second = 0",
+                                  "[[server]]\naddress = '203.0.113.10'\nservices = ['udp/1']"}) {
+    QuerySite site;
+    site.send_flood(kHandshake, 500ms);
+    site.push_rules(rules);
+    const uint64_t probe_count = site.filter.get_query_responder().get_probe_count();
+    site.run_idle(5s);
+    EXPECT_EQ(site.filter.get_query_responder().get_probe_count(), probe_count) << rules;
+  }
 }
 
 TEST(QueryCache, FollowsTheServerAndStopsAnsweringForADeadOne) {
@@ -459,6 +505,19 @@ TEST(QueryCache, RepeatsAProbeInThePauseIfTheServerDroppedItsCookie) {
   EXPECT_NE(site.state.query_cache.replies.find_slot({site.server})->get_reply_time(), Instant::min());
 }
 
+TEST(QueryCache, RepeatsADroppedProbeWithItsCookie) {
+  QuerySite site;
+  // The server accepts one probe per 50 ms, and so never the one that follows a challenge at once.
+  Instant next_token_time;
+  site.try_take_server_token = [&] {
+    if (site.last_probe.payload.empty() || site.context.now < next_token_time) return false;
+    next_token_time = site.context.now + 50ms;
+    return true;
+  };
+  site.send_flood(kInfoRequest, 500ms);
+  EXPECT_NE(site.state.query_cache.replies.find_slot({site.server})->get_reply_time(), Instant::min());
+}
+
 TEST(QueryCache, PassesNoFloodFromOneNetworkToTheServer) {
   QuerySite site;
   site.flood_interval = 2ms;
@@ -473,8 +532,38 @@ TEST(QueryCache, PassesNoFloodFromOneNetworkToTheServer) {
 TEST(QueryCache, CountsTheQueriesOfOneFlowOnceForTheSite) {
   QuerySite site("[[server]]\naddress = '203.0.113.10'\nservices = ['udp/27015:quake3']");
   site.context.filters_in_use = 16;
-  for (int index = 0; index < 100; ++index, site.context.now += 250ms) site.send_query(kBrowser, kGetInfo);
-  EXPECT_EQ(site.reason_counts[Reason::kQuery], 100);
+  site.server_name = std::string(1300, 'x');
+  for (int index = 0; index < 100; ++index, site.context.now += 250ms) {
+    site.table.set_clock({Tick{static_cast<uint32_t>(site.context.now.time_since_epoch() / kTickDuration)}});
+    EXPECT_NE(site.send_query(kBrowser, kGetInfo), std::nullopt) << index;
+  }
+}
+
+/// One flow sends `query` to one of three filters for 20 s. Returns how many per second reach the server in the
+/// last 10.
+int measure_fixed_flow(const std::string& profile, const std::string& query, int rate, size_t name_size = 5) {
+  QuerySite site("[[server]]\naddress = '203.0.113.10'\nservices = ['udp/27015:" + profile + "']");
+  site.context.filters_in_use = 3;
+  site.server_name = std::string(name_size, 'x');
+  for (int index = 0; index < 20 * rate; ++index, site.context.now += Duration(1s) / rate) {
+    if (index == 10 * rate) site.reason_counts.clear();
+    site.table.set_clock({Tick{static_cast<uint32_t>(site.context.now.time_since_epoch() / kTickDuration)}});
+    EXPECT_NE(site.send_query(kBrowser, query), std::nullopt) << index;
+  }
+  return site.reason_counts[Reason::kQuery] / 10;
+}
+
+TEST(QueryCache, AbsorbsAFixedFlowAboveOneFiltersShare) {
+  EXPECT_EQ(measure_fixed_flow("quake3", kGetInfo, 6), 0);
+  EXPECT_EQ(measure_fixed_flow("goldsrc", kInfoRequest, 18), 0);
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the checks that are expected to fail.
+TEST(QueryCache, HoldsAFixedFlowThatItCannotAnswerToOneFiltersShare) {
+  const int large_reply_rate = measure_fixed_flow("quake3", kGetInfo, 6, /*name_size=*/1300);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(3 * large_reply_rate, 7), "large_reply_rate");
+  const int cookie_rate = measure_fixed_flow("goldsrc", kInfoRequest + "COOK", 18);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(3 * cookie_rate, 20), "cookie_rate");
 }
 
 TEST(QueryCache, LeavesTheBrowsersOfAQuietGoldSrcServerToIt) {

@@ -139,6 +139,25 @@ TEST_F(TrackerWorkerTest, SubmitsALoneHandshakeInTheIterationThatReceivesIt) {
   EXPECT_TRUE(run_until(0, 10us, [&] { return submitted.size() == 1; }));
 }
 
+TEST_F(TrackerWorkerTest, ReportsAProbeReplyWithTheAgeOfItsStall) {
+  const Bytes datagram = build_datagram(tracker::make_packet({kFirstIpv4ProbeAddress, tracker::kServer, 1, 2}, true));
+  // By iteration: the stall before it. A reply arrives in each of these.
+  const std::map<int, Duration> stalls{{5, 260ms}, {10, 0ms}, {15, 2s}, {20, 3s}, {25, 0ms}};
+  view.now += 1h;  // The worker starts from the real clock, which must not overtake the simulated one.
+  int iteration = 0;
+  run_until(0, 1min, [&] {
+    if (const auto stall = stalls.find(++iteration); stall != stalls.end()) {
+      view.now += stall->second;
+      network[cluster.nodes[0].packet_address].push_back(datagram);
+    }
+    return iteration == 30;
+  });
+  std::vector<int> ages;  // In units of 50 ms, which exceed two waits for input.
+  hint_queues[0]->probe_replies.consume_all(
+      [&](const ProbeReply& reply) { ages.push_back(reply.age_milliseconds / 50); });
+  EXPECT_EQ(ages, (std::vector{5, 0, 40, 0}));
+}
+
 TEST_F(TrackerWorkerTest, SendsAPartlyFilledDatagramWithinAMillisecondWhetherIdleOrBusy) {
   view.usable_trackers = 0b10;
   for (const size_t ignored_count : {0, 64'000}) {
