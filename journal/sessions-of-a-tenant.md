@@ -29,7 +29,7 @@ With a 30 s timeout, 50 of 50 active sessions that started during the request ap
 The rule also counts a tick as `kLocalTickDuration` (275 ms). With the nominal 250 ms, its threshold moves back by a tenth of the assignment's age, so it would stop hiding within about 10 s. With 275 ms, 0 of 340 sessions were listed after 25 s.
 
 **The second scan.** After the activation, the node scans again, and records the sessions that have started meanwhile as a further version, if there are any. That doubles the time of the scans.
-The first rule remains for the interval until that version is active, and for a node that fails before it.
+The first rule remains for the interval until that version is active, and for a node that fails before it. A failed scan is [retried, and then reported](bugs/failed-second-scan-was-only-logged.md).
 
 **Not covered.** In those two cases, a session that starts between the scan and the activation is hidden by the first rule alone, with its gaps: it is shown if it starts after the second of the assignment, if it gets a new value without a packet,
 or once ticks have been late by about as long as it preceded the end of that second. After an increase of its timeout, a hidden session can need a second refresh. [Imports](bugs/import-after-an-assignment.md) and [added ports](bugs/added-port-hid-own-players.md) have records of their own.

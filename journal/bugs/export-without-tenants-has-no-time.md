@@ -9,4 +9,10 @@
 
 **Cause:** `export_sessions` omits the export time without customers, as f719d86 does, and `import_sessions` records nothing for a file without that time.
 
-**Status:** Open when recorded.
+**Fix:** Every export states its time. A file with `# start of sessions` and no time, as the command of f719d86 or 6a3d1eb writes it, counts as older than every assignment.
+
+**Tests:** `test_an_import_after_an_assignment_reveals_no_player_of_the_previous_tenant[None]`, `DatesAnExportWithoutATimeBeforeEveryAssignment`.
+
+**Cost:** Exports of equal tables differ in their first line.
+
+**Not covered:** A file with neither line is trusted, like a handwritten one. That includes exports of 1fad856, and direct replies of an earlier release's API.

@@ -11,5 +11,5 @@
 
 **Tests.** `test_an_import_after_an_assignment_reveals_no_player_of_the_previous_tenant`, which was marked as expected to fail, and `test_an_added_port_and_a_restore_hide_no_own_player`.
 
-**Cost.** One rule set version for each batch of 16,384 sessions that has such a session. After 32 records, the tenant sees only sampled sessions until the next assignment.
+**Cost.** One rule set version for each batch of 16,384 sessions that has such a session. The limit of 32 records was [a bug](large-import-hides-new-players-from-a-tenant.md).
 An assignment that commits while a batch is being established is still covered only by the test of the session's value.

@@ -2,6 +2,7 @@
 
 import http.client
 import multiprocessing
+import re
 import time
 import zlib
 from collections.abc import Iterator
@@ -50,9 +51,8 @@ def write_session_file(path: Path, indexes: range, timeout_class: str) -> int:
 
 
 def read_header(response: http.client.HTTPResponse) -> bytes:
-    """Returns the format line and the column names, without the export time that a site with tenants adds."""
-    format_line, line = response.readline(), response.readline()
-    return format_line + (response.readline() if line.startswith(b"# seawall sessions exported ") else line)
+    """Returns the format line and the column names, without the export time."""
+    return re.sub(rb"exported \S+ in ", b"", response.readline()) + response.readline()
 
 
 def read_exported_rows(cluster: Cluster, name: str, prefixes: tuple[str, ...]) -> Iterator[list[bytes]]:

@@ -10,6 +10,7 @@ That of f719d86 has the same, and a rule set of format 3 and the filters' `last-
 """
 
 import json
+import re
 import shutil
 import tomllib
 from collections.abc import Callable
@@ -48,6 +49,7 @@ def select_keys(actual: Any, expected: Any) -> Any:
 
 
 def sort_sessions(text: str) -> list[str]:
+    text = re.sub(r"exported \S+ in ", "", text)
     return sorted(line for line in text.splitlines() if line not in ("# start of sessions", "# end of sessions"))
 
 

@@ -89,7 +89,9 @@ def test_export_returns_what_import_established(cluster: LocalCluster, tmp_path:
     assert (tmp_path / "exported.csv").stat().st_mode & 0o777 == 0o600
     (tmp_path / "link.csv").symlink_to("exported.csv")
     cluster.run("sessions", "export", tmp_path / "link.csv", "--protocol", "tcp")
-    assert (tmp_path / "exported.csv").read_text() == cluster.run("sessions", "export", "--protocol", "tcp").stdout
+    printed = cluster.run("sessions", "export", "--protocol", "tcp").stdout
+    # The first line has the export time.
+    assert (tmp_path / "exported.csv").read_text().splitlines()[1:] == printed.splitlines()[1:]
     assert "No space left" in cluster.run("sessions", "export", "/dev/full", expected_exit_code=1).stderr
 
     source.write_text(HEADER + "udp,10.0.0.1,50000,203.0.113.1,27015,weak,udp\n")
@@ -205,6 +207,22 @@ class EndlessExportHandler(StoppingTrackerHandler):
                 time.sleep(0.01)
 
 
+class EarlierImportHandler(StoppingTrackerHandler):
+    """Imports like a tracker of commit f719d86, which accepts no parameter but `format`."""
+
+    def do_POST(self) -> None:
+        self.server.requested_paths.append(self.path)
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.send_response(200 if self.path == "/v1/sessions/import?format=1" else 400)
+        self.end_headers()
+        self.wfile.write(b'{"established_count": 1, "unprotected_count": 0, "refused_count": 0}')
+
+    def do_GET(self) -> None:
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(b'{"name": "tracker-1", "role": "tracker", "state": "ready", "rule_format": 3}')
+
+
 @contextlib.contextmanager
 def serve_mock_tracker(
     cluster: LocalCluster, directory: Path, handler: type[StoppingTrackerHandler]
@@ -231,6 +249,17 @@ def test_list_asks_another_node_if_one_stops(cluster: LocalCluster, tmp_path: Pa
         output = run_seawall("sessions", "list", "--json", "--cluster", directory).stdout
     assert server.requested_paths[-1].startswith("/v1/sessions")
     assert {session["client"] for session in json.loads(output)["sessions"]} == expected_clients
+
+
+def test_import_sends_no_export_time_to_a_release_without_tenants(cluster: LocalCluster, tmp_path: Path) -> None:
+    source = tmp_path / "source.csv"
+    source.write_text(
+        f"# seawall sessions exported 2027-01-01T00:00:00Z\n{HEADER}udp,192.0.2.1,50000,198.51.100.7,27015,weak,udp\n"
+    )
+    with serve_mock_tracker(cluster, tmp_path / "client", EarlierImportHandler) as server:
+        output = run_seawall("sessions", "import", source, "--cluster", tmp_path / "client").stdout
+    assert "1 sessions are established" in output
+    assert server.requested_paths == ["/v1/sessions/import?format=1"]
 
 
 def test_an_interrupted_export_leaves_only_the_earlier_file(cluster: LocalCluster, tmp_path: Path) -> None:

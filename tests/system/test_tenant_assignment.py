@@ -103,10 +103,12 @@ def test_an_assignment_at_an_outdated_node_hides_no_later_session(site: Customer
     assert list_clients(site, site.create_token("red")) == {"203.0.113.9:1000"}
 
 
+@pytest.mark.parametrize("previous_tenant", ["red", None])
 def test_an_import_after_an_assignment_reveals_no_player_of_the_previous_tenant(
-    site: CustomerSite, tmp_path: Path
+    site: CustomerSite, tmp_path: Path, previous_tenant: str | None
 ) -> None:
     cluster = site.cluster
+    site.put_servers({**describe_game_server("red"), "tenant": previous_tenant})
     with Network(cluster) as network:
         network.establish_session(40000)
     (cluster.directory / "rules.toml").write_text(cluster.run("rules", "show").stdout)

@@ -116,13 +116,19 @@ std::vector<Bytes> read_batches(const std::string& path, ProgressDisplay& progre
   return batches;
 }
 
+/// A node that does not support tenants needs no `export_time`, and refuses that parameter.
+bool supports_tenants(const AdminClient& node) {
+  constexpr int kFirstTenantRuleFormat = 4;
+  return node.get_json("/v1/status").value("rule_format", 1) >= kFirstTenantRuleFormat;
+}
+
 void run_import(const CommonOptions& common, const std::string& path) {
   ProgressDisplay progress("reading the sessions");
   std::optional<int64_t> export_time;
   const std::vector<Bytes> batches = read_batches(path, progress, export_time);
-  HttpQuery query{{"format", "1"}};
-  if (export_time) query.emplace("export_time", std::to_string(*export_time));
   const AdminClient node = find_serving_nodes(common, true)[0];
+  HttpQuery query{{"format", "1"}};
+  if (export_time && supports_tenants(node)) query.emplace("export_time", std::to_string(*export_time));
   std::map<std::string, uint64_t> totals{{"established_count", 0}, {"unprotected_count", 0}, {"refused_count", 0}};
   for (const Bytes& batch : batches) {
     const json result = node.request_json({"POST", "/v1/sessions/import", query, to_string_view(batch),

@@ -49,6 +49,26 @@ std::function<bool()> make_disconnect_check(HttpResponse* response) {
   return [response] { return response->has_client_disconnected({}); };
 }
 
+/// Retries record_joined_flows, because `version` is active and a repeated request would scan nothing. Throws HttpError
+/// 503 if every attempt fails.
+void complete_assignment(AdminApi& api, const rules::ServerEdit& edit, uint64_t version, MemoryReservation& memory) {
+  constexpr int kAttemptCountMax = 3;
+  for (int attempt_count = 1;; ++attempt_count) {
+    try {
+      record_joined_flows(api, edit, memory);
+      return;
+    } catch (const std::exception& error) {
+      if (attempt_count < kAttemptCountMax && !api.is_stopping()) continue;
+      const std::string message = fmt::format(
+          "version {} is active, but its tenants may see sessions that started during the request; to hide those, "
+          "clear the servers' tenants and assign them again. The second scan failed: {}",
+          version, error.what());
+      spdlog::warn("{}", message);
+      throw HttpError(kHttpUnavailable, message);
+    }
+  }
+}
+
 }  // namespace
 
 ChangeResult RuleChanger::submit_request(ChangeRequest request, bool may_be_repeated, MemoryReservation& memory,
@@ -82,12 +102,7 @@ ChangeResult RuleChanger::submit_request(ChangeRequest request, bool may_be_repe
     if (result.status == ChangeStatus::kCheckOutdated && read_clock() < deadline - kRecheckTimeMin) continue;
     require_change_success(result);
     if (edit == nullptr || edit->former_flows.empty()) return result;
-    try {
-      record_joined_flows(api_, *edit, memory);
-    } catch (const std::exception& error) {  // The assignment is active, and a repeated request would scan nothing.
-      spdlog::warn("the sessions that started during the assignment of version {} are not recorded: {}", result.version,
-                   error.what());
-    }
+    complete_assignment(api_, *edit, result.version, memory);
     wait_until_new_sessions_are_visible(api_);
     return result;
   }

@@ -77,8 +77,7 @@ void export_sessions(AdminApi& api, const HttpRequest& request, HttpResponse& re
   bool has_begun = false;
   const auto rule_set = api.get_context().get_rules();
   const SessionSelector selector = parse_selector(request, rule_set.get());
-  std::optional<int64_t> export_time;  // Only tenants need it. Otherwise, equal tables give equal files.
-  if (rule_set != nullptr && !rule_set->get_spec().customers.empty()) export_time = std::time(nullptr);
+  const int64_t export_time = std::time(nullptr);
   scan_sessions(api, selector, [&](std::span<const SessionEntry> entries, double /*fraction*/) {
     if (!std::exchange(has_begun, true)) {
       response.begin_stream("text/csv");
@@ -184,10 +183,18 @@ void import_sessions(AdminApi& api, const HttpRequest& request, HttpResponse& re
   });
   for (SessionEntry& entry : entries) rules::raise_timeout_class(*rule_set, entry);
   const size_t submitted_count = entries.size();
-  if (const int64_t export_time = request.get_integer("export_time", 0); export_time != 0)
-    record_imported_flows(api, entries, export_time, *request.memory);
+  const int64_t export_time = request.get_integer("export_time", 0);
+  // A site without customers does not wait until its rule set is confirmed. The set may be outdated, so it is tested
+  // again once the sessions have arrived.
+  std::vector<SessionEntry> unrecorded_entries = export_time == 0 ? std::vector<SessionEntry>() : entries;
+  const auto record_flows = [&] {
+    if (!unrecorded_entries.empty() && !api.get_context().get_rules()->get_spec().customers.empty())
+      record_imported_flows(api, std::exchange(unrecorded_entries, {}), export_time, *request.memory);
+  };
+  record_flows();
   refresh_entries(api, entries);
   establish_entries(api, rule_set->get_spec().timeouts, entries);
+  record_flows();
   response.send_json({{"established_count", submitted_count - entries.size()},
                       {"unprotected_count", unprotected_count},
                       {"refused_count", entries.size()}});

@@ -100,7 +100,7 @@ void record_imported_flows(AdminApi& api, std::span<const SessionEntry> entries,
   }
   if (hashes_by_name.empty()) return;
   rules::ServerEdit edit;
-  for (const auto& [name, hashes] : hashes_by_name) edit.imported_flows[name] = rules::make_flow_filter(hashes);
+  edit.imported_flows = std::move(hashes_by_name);
   RuleChanger(api).submit_request(
       {.id = rules::draw_request_id(), .author = "seawall", .is_confirmed = true, .operation = std::move(edit)},
       /*may_be_repeated=*/false, memory, nullptr);

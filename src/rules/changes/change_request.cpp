@@ -41,6 +41,23 @@ static void visit_fields(auto& codec, Is<RevokeToken> auto& revocation) { codec(
 static void visit_fields(auto& codec, Is<SessionCheck> auto& check) {
   codec(check.version, check.dependency_hash, check.hazards);
 }
+/// The codec's numbers have 63 bits, so each list of hashes is a byte string.
+static void visit_flow_hashes(Encoder& encoder, const std::map<std::string, std::vector<uint64_t>>& hashes_by_name) {
+  std::map<std::string, Bytes> bytes_by_name;
+  for (const auto& [name, hashes] : hashes_by_name) {
+    ByteWriter writer(bytes_by_name[name]);
+    for (const uint64_t hash : hashes) writer.write<uint64_t>(hash);
+  }
+  encoder(bytes_by_name);
+}
+static void visit_flow_hashes(Decoder& decoder, std::map<std::string, std::vector<uint64_t>>& hashes_by_name) {
+  std::map<std::string, Bytes> bytes_by_name;
+  decoder(bytes_by_name);
+  for (const auto& [name, bytes] : bytes_by_name) {
+    std::vector<uint64_t>& hashes = hashes_by_name[name];
+    for (ByteReader reader(bytes); reader.get_remaining_size() != 0;) hashes.push_back(reader.read<uint64_t>());
+  }
+}
 static bool uses_added_fields(const ServerEdit& edit) {
   return !edit.replaced_names.empty() || !edit.tenants.empty() || !edit.former_flows.empty() ||
          !edit.imported_flows.empty() || std::ranges::any_of(edit.omitted_settings, &OmittedSettings::has_services);
@@ -61,7 +78,7 @@ static void visit_fields(auto& codec, Is<ChangeRequest> auto& request) {
     codec(edit->replaced_names, edit->tenants, edit->expected_hash, edit->former_flows);
     for (auto& omitted : edit->omitted_settings)
       codec(omitted.services_without_profile, omitted.services_without_timeout);
-    if (has_added_fields(!edit->imported_flows.empty())) codec(edit->imported_flows);
+    if (has_added_fields(!edit->imported_flows.empty())) visit_flow_hashes(codec, edit->imported_flows);
   }
 }
 static void visit_fields(auto& codec, Is<ChangeResult> auto& result) {

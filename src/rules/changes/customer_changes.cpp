@@ -85,15 +85,37 @@ std::vector<ServerPorts> list_gained_ports(const NameHistory& history) {
   return gained;
 }
 
-/// Beyond Customer::later_assignments of this size, one record for all ports replaces them, and hides more sessions.
-constexpr size_t kLaterAssignmentCountMax = 32;
+/// Beyond this many additions of ports, one record for all ports replaces them, and hides more sessions.
+constexpr ptrdiff_t kLaterAssignmentCountMax = 32;
+/// Limits the growth of the rule set by the filters of imported flows, for all servers together.
+constexpr size_t kImportedFlowBytesMax = size_t{32} << 20;
 
-void record_imported_flows(Customer& record, const Bytes& flows) {
-  if (record.later_assignments.size() < kLaterAssignmentCountMax) {
-    record.later_assignments.push_back({.former_flows = flows});
-  } else {
-    record.former_flows = make_full_flow_filter();
+bool has_ports(const LaterAssignment& later) { return !later.ports.empty(); }
+
+size_t count_imported_flow_bytes(const Spec& spec) {
+  size_t byte_count = 0;
+  for (const Customer& customer : spec.customers) {
+    for (const LaterAssignment& later : customer.later_assignments)
+      byte_count += has_ports(later) ? 0 : later.former_flows.size();
   }
+  return byte_count;
+}
+
+/// Each new filter has at least twice the size of the previous one, so the number of filters is logarithmic in that of
+/// the flows. `byte_count` is the result of count_imported_flow_bytes, which this updates.
+void record_imported_flows(Customer& record, std::span<const uint64_t> flow_hashes, size_t& byte_count) {
+  Bytes* last_filter = nullptr;
+  for (LaterAssignment& later : record.later_assignments) {
+    if (!has_ports(later)) last_filter = &later.former_flows;
+  }
+  if (last_filter != nullptr && extend_flow_filter(*last_filter, flow_hashes)) return;
+  Bytes filter = make_extensible_flow_filter(flow_hashes, last_filter == nullptr ? 0 : 2 * last_filter->size());
+  if (byte_count + filter.size() > kImportedFlowBytesMax) {
+    record.former_flows = make_full_flow_filter();
+    return;
+  }
+  byte_count += filter.size();
+  record.later_assignments.push_back({.former_flows = std::move(filter)});
 }
 
 void add_once_shared_addresses(Spec& spec, const std::vector<Address>& sorted_addresses) {
@@ -232,7 +254,7 @@ CustomerPlan plan_customer_changes(const Spec& spec, const ServerEdit& edit, con
         for (const Server* server : history.new_servers) result.assigned_servers.push_back(*server);
       }
       if (has_new_tenant || record.tenant.empty() || gained_ports == list_ports(history.new_servers) ||
-          record.later_assignments.size() >= kLaterAssignmentCountMax) {
+          std::ranges::count_if(record.later_assignments, has_ports) >= kLaterAssignmentCountMax) {
         record.assignment_time = now;
         record.former_flows = std::move(former_flows);
         record.later_assignments.clear();
@@ -242,11 +264,12 @@ CustomerPlan plan_customer_changes(const Spec& spec, const ServerEdit& edit, con
     }
     if (record != old_record) result.customers.push_back(std::move(record));
   }
+  size_t imported_byte_count = edit.imported_flows.empty() ? 0 : count_imported_flow_bytes(spec);
   for (const auto& [name, flows] : edit.imported_flows) {
     if (histories.contains(name))
       throw Error("an edit cannot both change {} and import its sessions", quote_value(name));
     if (const Customer* listed = find_customer(spec, name))
-      record_imported_flows(result.customers.emplace_back(*listed), flows);
+      record_imported_flows(result.customers.emplace_back(*listed), flows, imported_byte_count);
   }
   // An empty or shifted column of an inventory changes tenants by mistake, and no rollback restores the rules.
   if (edit.replaced_names.empty() || is_large_share(cleared.get_count(), spec.customers.size()))

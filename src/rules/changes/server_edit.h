@@ -38,8 +38,8 @@ struct ServerEdit {
   std::optional<uint64_t> expected_hash;
   /// By name, the Customer::former_flows of the servers that the edit assigns. Without an entry, every flow counts.
   std::map<std::string, Bytes> former_flows;
-  /// By name, a flow filter of sessions that are about to be imported, and were exported before the assignment.
-  std::map<std::string, Bytes> imported_flows;
+  /// By name, the hash_flow of each session that may precede the assignment, but that its scan did not find.
+  std::map<std::string, std::vector<uint64_t>> imported_flows;
 
   OmittedSettings get_omitted_settings(size_t index) const {
     return index < omitted_settings.size() ? omitted_settings[index] : OmittedSettings{};

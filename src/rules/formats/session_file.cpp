@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::string_view kVersionPrefix = "# seawall sessions format ";
 constexpr std::string_view kExportTimePrefix = "# seawall sessions exported ";
+constexpr std::string_view kVersionInfix = " in format ";
 constexpr std::string_view kVersion = "1";
 constexpr auto kColumns = std::to_array<const char*>(
     {"protocol", "client", "client_port", "server", "server_port", "proof", "timeout_class"});
@@ -33,10 +34,17 @@ std::string read_lines(std::istream& input, std::string& remainder, std::string_
   return text;
 }
 
-void check_version(std::string_view comment) {
-  if (comment.starts_with(kVersionPrefix) && comment.substr(kVersionPrefix.size()) != kVersion) {
+void check_version(std::string_view comment, std::string_view version) {
+  if (version != kVersion) {
     throw Error("{} is not format {}; import it with the release that exported it", quote_value(comment), kVersion);
   }
+}
+
+int64_t parse_export_time(std::string_view comment) {
+  const std::string_view text = comment.substr(kExportTimePrefix.size());
+  const size_t time_size = text.find(kVersionInfix);
+  if (time_size != std::string_view::npos) check_version(comment, text.substr(time_size + kVersionInfix.size()));
+  return parse_utc_time(text.substr(0, time_size));
 }
 
 /// The index in a row of each of kColumns.
@@ -94,10 +102,10 @@ SessionEntry parse_row(const CsvRow& row, const Layout& layout) {
 
 }  // namespace
 
-std::string format_session_header(std::optional<int64_t> export_time) {
-  const std::string time_line =
-      export_time ? fmt::format("{}{}\n", kExportTimePrefix, format_utc_time(*export_time)) : "";
-  return fmt::format("{}{}\n{}{}\n", kVersionPrefix, kVersion, time_line, fmt::join(kColumns, ","));
+std::string format_session_header(int64_t export_time) {
+  // The command of commit f719d86 expects two lines, and refuses any text after the version in a kVersionPrefix line.
+  return fmt::format("{}{}{}{}\n{}\n", kExportTimePrefix, format_utc_time(export_time), kVersionInfix, kVersion,
+                     fmt::join(kColumns, ","));
 }
 
 void append_session_row(const SessionEntry& entry, std::string& output) {
@@ -122,12 +130,16 @@ std::optional<int64_t> parse_session_file(std::istream& input, std::string_view 
       std::optional<SessionEntry> entry;
       try {
         if (row.cells[0].starts_with('#')) {
-          check_version(row.cells[0]);
+          if (row.cells[0].starts_with(kVersionPrefix))
+            check_version(row.cells[0], row.cells[0].substr(kVersionPrefix.size()));
           if (row.cells[0].starts_with(kExportTimePrefix)) {
-            const int64_t time = parse_utc_time(std::string_view(row.cells[0]).substr(kExportTimePrefix.size()));
+            const int64_t time = parse_export_time(row.cells[0]);
             export_time = std::min(time, export_time.value_or(time));
           }
-          if (row.cells[0].starts_with(kSessionFileBegin)) is_end_missing = true;
+          if (row.cells[0].starts_with(kSessionFileBegin)) {
+            is_end_missing = true;
+            export_time = export_time.value_or(kUnknownExportTime);
+          }
           if (row.cells[0].starts_with(kSessionFileEnd)) is_end_missing = false;
         } else if (!layout) {
           layout = parse_header(row);

@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "rules/changes/customer_changes.h"
 #include "rules/formats/customer_format.h"
 #include "rules/formats/formatter.h"
 #include "rules/formats/inventory.h"
@@ -107,11 +108,46 @@ TEST_F(CustomerTest, AddedPortKeepsTheAssignmentOfTheOthers) {
   EXPECT_EQ(parse_rules(format_rules(get_spec()), "backup").customers, get_spec().customers);
   EXPECT_EQ(decode(encode(get_spec())).customers, get_spec().customers);
 
-  const Bytes filter = make_flow_filter(std::array{hash_flow(make_key(1000))});
-  ASSERT_EQ(apply_operation(ServerEdit{.imported_flows = {{"c", filter}}}).error, "");
+  ASSERT_EQ(apply_operation(ServerEdit{.imported_flows = {{"c", {hash_flow(make_key(1000))}}}}).error, "");
   EXPECT_TRUE(is_former_flow(*find_customer(get_spec(), "c"), make_key(1000)));
   ASSERT_EQ(put_named("c", "next", 3, "udp/999-1001").error, "");
   EXPECT_TRUE(find_customer(get_spec(), "c")->later_assignments.empty());
+}
+
+TEST_F(CustomerTest, ImportInManyBatchesHidesOnlyItsFlows) {
+  const Server server = make_server(3, "udp/1000", "c");
+  const auto make_key = [&](const char* client, int port) {
+    return SessionKey{parse_address(client), server.address, static_cast<uint16_t>(port), 1000, Transport::kUdp};
+  };
+  ServerEdit first{.added_servers = {server}, .former_flows = {{"c", {}}}};
+  set_tenant(first, "c", "acme");
+  ASSERT_EQ(apply_operation(first).error, "");
+  constexpr int kFlowCount = 20'000;
+  for (int port = 0; port < kFlowCount;) {
+    ServerEdit edit;
+    for (const int end = port + 100; port < end; ++port)
+      edit.imported_flows["c"].push_back(hash_flow(make_key("203.0.113.1", port)));
+    ASSERT_EQ(apply_operation(edit).error, "");
+  }
+  const Customer& customer = *find_customer(get_spec(), "c");
+  int false_positive_count = 0;
+  for (int port = 0; port < kFlowCount; ++port) {
+    ASSERT_TRUE(is_former_flow(customer, make_key("203.0.113.1", port))) << port;
+    false_positive_count += is_former_flow(customer, make_key("203.0.113.2", port)) ? 1 : 0;
+  }
+  EXPECT_LT(false_positive_count, kFlowCount / 1000);
+  EXPECT_LE(customer.later_assignments.size(), 10);
+}
+
+TEST_F(CustomerTest, ImportBeyondTheSizeLimitHidesAllFlows) {
+  ServerEdit first{.added_servers = {make_server(3, "udp/1000", "c")}, .former_flows = {{"c", {}}}};
+  set_tenant(first, "c", "acme");
+  ASSERT_EQ(apply_operation(first).error, "");
+  Spec spec = get_spec();
+  spec.customers.front().later_assignments.push_back({.former_flows = Bytes(size_t{32} << 20)});
+  const ServerEdit edit{.imported_flows = {{"c", {7}}}};
+  const CustomerPlan plan = plan_customer_changes(spec, edit, plan_server_edit(spec, edit), spec.version + 1, now);
+  EXPECT_EQ(plan.customers.at(0).former_flows, make_full_flow_filter());
 }
 
 TEST_F(CustomerTest, OnceSharedAddressOutlivesItsServersUntilTheLastCustomerEnds) {

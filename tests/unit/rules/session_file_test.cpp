@@ -15,7 +15,7 @@ const std::vector<SessionEntry> kEntries{
      {{}, ProofLevel::kStrong, 1}}};
 
 std::string format_file(size_t repeat_count = 1) {
-  std::string text = format_session_header();
+  std::string text = format_session_header(/*export_time=*/1000);
   for (size_t count = 0; count < repeat_count; ++count) {
     for (const SessionEntry& entry : kEntries) append_session_row(entry, text);
   }
@@ -39,6 +39,21 @@ TEST(SessionFile, ReadsTheSameHoweverItWasSaved) {
         absl::StrReplaceAll(text, {{"udp", "\"udp\""}, {"\n", "\n# a, \"comment\n"}})}) {
     EXPECT_EQ(parse_text(variant), kEntries) << variant;
   }
+}
+
+TEST(SessionFile, DatesAnExportWithoutATimeBeforeEveryAssignment) {
+  const auto parse_time = [](const std::string& text) {
+    std::istringstream input(text);
+    return parse_session_file(input, "sessions.csv", [](const SessionEntry& /*entry*/) {});
+  };
+  const std::string header = format_session_header(/*export_time=*/1000);
+  EXPECT_EQ(std::ranges::count(header, '\n'), 2);  // The command of commit f719d86 counts further lines as sessions.
+  const std::string columns = header.substr(header.find('\n') + 1);
+  const std::string rows = "# start of sessions\n# end of sessions\n";
+  EXPECT_EQ(parse_time(header + rows), 1000);
+  EXPECT_EQ(parse_time("# seawall sessions format 1\n" + columns + rows), kUnknownExportTime);
+  EXPECT_EQ(parse_time(columns), std::nullopt);
+  EXPECT_THROW(parse_time("# seawall sessions format 2\n" + columns), Error);
 }
 
 TEST(SessionFile, FindsColumnsByName) {
