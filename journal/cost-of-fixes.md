@@ -150,3 +150,14 @@ These ran alternately on 238b59a and 9a2344e with `--scale 0.83`. `one-tuple` an
 | `half-core` | 0, 69,147, 0 | 0, 0, 19,136 |
 
 An earlier commit had passed three runs of three on another machine. Whether the code or the machine is slower was not determined.
+
+## aa1b6bd6 against f719d86
+
+Alternating runs at full size on an EPYC of family 25, with fresh seeds and at most 1 CPU-second stolen. All twelve passed. Rates are in million packets per filter CPU-second.
+
+| Scenario | f719d86 | aa1b6bd6 | 0ff6d6f4, on another machine |
+|---|---|---|---|
+| `flood-heavy` at 10 Mpps | 4.88, 4.73, 4.87 | 5.04, 4.70, 4.89 | 4.93, 4.74, 4.91 |
+| `player-heavy` at 5 Mpps | 2.60, 2.65, 2.58 | 2.95, 3.00, 2.96 | 2.96, 2.90, 3.01 |
+
+So the fixes since 0ff6d6f4 cost no measurable rate. At this load, `flood-heavy` is no faster than the release.

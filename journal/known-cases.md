@@ -160,3 +160,17 @@ The failure is `K3/filters-cut-off`, as above: 12 sessions lost 236 packets at `
 | Both of `replication-2` | Always invalid: no snapshot starts | `SecondDonorBehindTheLiveStreamRevivesNothing`, `DivergedFilterResubmitsOnlyTheExpiredSessionThatHadAPacket` |
 | `review-3/long-absence` | Always invalid | `FilterThatMissedEveryRememberedViewRevivesNothing` |
 | Both of `disks-2` | They need four idle cores | `SixteenFiltersLoadOnceEachFromOneOverloadedTracker` |
+
+## The 95 cases of the bug round on aa1b6bd6
+
+Each ran once, with the `bird.conf` of f719d86 in the checkout, and with 8 cores for `limits` and `runs`. 90 passed.
+
+| Cases | Result |
+|---|---|
+| `operator-8` | Failed; a known issue |
+| `core-8`, `record-7` | Failed. They check the 1.8 timeouts that the manual of f719d86 stated. |
+| `rules-7-stale-download`, `rules-8` | Invalid, because they parse the standard error of `rules show` as TOML. Copies that pass `--with-feed-urls` passed. |
+| `record-5` | Passed, but failed on 17fe8776; the race is a known issue |
+
+On 17fe8776, the simulator had no violation in 7,000 fresh valid seeds from 71000000, and in 3,000 with `--sites` from 72000000.
+Four rolling upgrades from f719d86 with a rollback, under floods of 0.3 to 1.2 Mpps, lost no packet.

@@ -101,3 +101,8 @@ the slow filter accept any failed assertion, so no overload test on the kernel's
 **No hang and no new false failure was seen** in five cluster runs. By reading, the wait for a quiet host ends, and happens only while the clock is
 suspended and no module's fixture runs. Its lock has no timeout, so a worker can wait longer than the documented 15 minutes. One worker does not
 use that wait, so it was not run.
+
+## Check of the marks after a pause
+
+A model tester who did not write 17fe8776 and e2103717 found them **less strict**, even without steal time. `INVALID_VERDICT` accepts any number of failed checks and unmet
+expectations near a stall. `EXAMPLE` sees only the first and last violation of each episode, so those between them are excused unseen. Neither is corrected yet.
