@@ -8,6 +8,7 @@ import http.server
 import ipaddress
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -89,9 +90,9 @@ def test_export_returns_what_import_established(cluster: LocalCluster, tmp_path:
     assert (tmp_path / "exported.csv").stat().st_mode & 0o777 == 0o600
     (tmp_path / "link.csv").symlink_to("exported.csv")
     cluster.run("sessions", "export", tmp_path / "link.csv", "--protocol", "tcp")
-    printed = cluster.run("sessions", "export", "--protocol", "tcp").stdout
-    # The first line has the export time.
-    assert (tmp_path / "exported.csv").read_text().splitlines()[1:] == printed.splitlines()[1:]
+    texts = (tmp_path / "exported.csv").read_text(), cluster.run("sessions", "export", "--protocol", "tcp").stdout
+    saved, printed = (re.sub(r"exported \S+ in ", "", text, count=1) for text in texts)  # Only the times may differ.
+    assert saved == printed
     assert "No space left" in cluster.run("sessions", "export", "/dev/full", expected_exit_code=1).stderr
 
     source.write_text(HEADER + "udp,10.0.0.1,50000,203.0.113.1,27015,weak,udp\n")
