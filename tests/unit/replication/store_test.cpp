@@ -1,5 +1,6 @@
 #include "replication/store/store.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <list>
@@ -145,6 +146,13 @@ TEST_F(StoreTest, FullTableOfAnotherBranchKeepsTheSessionsThatFit) {
   load_snapshot(make_state({{.epoch = 2}, 5}, {1000}), make_entries(kCapacity, kCapacity, {1010}));
   EXPECT_EQ(table.get_counts().total, kCapacity);
   EXPECT_GT(count_resubmitted(), kCapacity * 2 / 5);
+}
+
+// A known issue of the README: the sessions above 140% of the capacity are dropped.
+TEST_F(StoreTest, FullTableOfAnotherBranchKeepsEverySession) {
+  load_snapshot(make_state({{.epoch = 2}, 5}, {1000}), make_entries(kCapacity, kCapacity, {1010}));
+  const auto resubmitted_count = count_resubmitted();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(resubmitted_count, kCapacity), "resubmitted_count");
 }
 
 TEST_F(StoreTest, SlowSnapshotOutlastsSeveralTurnovers) {
