@@ -17,8 +17,8 @@ admission. It challenges an A2S request only if the flow repeats it without a co
 That alone failed with eight filters: none of 468 probes was answered, because each followed the forwarded query that caused it, and that query took the
 server's token. Generated packets are now sent first.
 
-**Test:** `QueryCache.AbsorbsAFixedFlowAboveOneFiltersShare`. `CountsTheQueriesOfOneFlowOnceForTheSite` now checks that a monitor gets all of its large replies,
-and no longer that the server sends them.
+**Test:** `QueryCache.AbsorbsAFixedFlowAboveOneFiltersShare`. `RefusesNoQueryOfOneFlowBelowThePortsRate` checks that a monitor gets all of its large replies.
+`CountsTheQueriesOfOneFlowOnceForTheSite`, which checks that the server sends them, is marked as expected to fail: one filter has the same input in both tests.
 
 **Cost:** 2 MiB per filter, and a hash of each query at `goldsrc` and `quake3` ports below the highest load level. A monitor above one filter's share causes probes.
 

@@ -1,6 +1,6 @@
 # A filter that restarts after a flood ignores the cache's Minecraft tokens
 
-**Found by:** a model tester, on commit aa1b6bd6, with a loopback cluster of three filters and a mock router and server. Open.
+**Found by:** a model tester, on commit aa1b6bd6, with a loopback cluster of three filters and a mock router and server.
 
 **Promise:** A client may use its token for 30 s, and a restarted filter gets the replies from the others before it is `ready` (docs/query-cache.md).
 
@@ -11,3 +11,12 @@
 although the other filters still renew it. The server gets the request, and ignores a filter's token.
 
 **Controls:** Without the restart, 30 of 30 are answered after 14 and 28 s. With the restart and without the cache, all 21 clients that got a token are.
+
+**Fix:** While its cache has a fresh reply, a filter answers a query with a valid cookie of any filter, also at a port that is not in its table. The case now gives 30 of 30.
+
+**Test:** `QueryCache.AFilterThatReturnsAfterTheFloodAcceptsTheCookiesOfTheOthers` failed before the fix.
+
+**Cost:** In that time, each query at a port without a flood is matched against its profile's queries with a challenge, and a cookie is verified. This was not measured.
+
+**Still open:** A renewal needs the headers and the next hop of a query of the flood, which no filter passes on. If every filter that had the flood restarts within 30 s, the replies expire.
+`AcceptsItsCookiesAfterEveryFilterHasRestarted` is marked as expected to fail.

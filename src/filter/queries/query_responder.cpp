@@ -93,7 +93,9 @@ void QueryResponder::begin_batch(const BatchContext& context) {
   const rules::SiteLimits& limits = rules_->get_spec().site;
   is_enabled_ = cache_.has_receiver && limits.query_reply_bytes_per_second != 0 &&
                 limits.query_reply_address_bytes_per_second != 0;
-  is_active_ = now_ < cache_.active_until.load(std::memory_order_relaxed);
+  // Clients may have the cookies of other filters, whose probes then keep the replies fresh.
+  is_active_ = now_ < std::max(cache_.active_until.load(std::memory_order_relaxed),
+                               cache_.reply_expiry.load(std::memory_order_relaxed));
 }
 
 bool QueryResponder::try_answer_at_port(Candidate& candidate, bool is_contended) {
@@ -105,16 +107,16 @@ bool QueryResponder::try_answer_at_port(Candidate& candidate, bool is_contended)
   const bool has_own_flood_rate = flood_rate < candidate.rate || (load.exceeds_rate && is_cached_query(candidate));
   const bool is_busy = is_contended || (has_own_flood_rate && candidate.load_level >= kMeteredLoadLevel);
   FloodedPort* port = cache_.ports.find_port(get_server(query), is_busy || load.may_exceed_rate, now);
-  if (port == nullptr || query.fragment != Fragment::kNone || !is_valid_source(query.source) ||
-      rules_->find_prefix(query.destination)->mode != rules::Mode::kEnforce) {
-    return false;
-  }
+  if (port == nullptr) return is_active_ && try_answer_verified_query(candidate);
+  if (!may_answer(query)) return false;
   if (load.exceeds_rate) port->offered_queries.spend_until(now + kBucketSecond);
   const bool is_flooded = add_offered_query(candidate, *port, flood_rate, is_busy);
   if (is_flooded || load.may_exceed_rate) send_due_probes(candidate, *port, is_contended, has_own_flood_rate);
-  if (const std::optional<Reason> reason = !is_flooded && load.may_exceed_rate
-                                               ? answer_unrefused_query(candidate, *port, load.is_same_query)
-                                               : answer_query(candidate, *port, is_flooded)) {
+  const std::optional<Reason> reason =
+      !is_flooded && load.may_exceed_rate
+          ? answer_unrefused_query(candidate, *port, load.is_same_query)
+          : answer_query(candidate, *port, is_flooded ? FloodState::kCertain : FloodState::kNone);
+  if (reason) {
     candidate.reason = *reason;
     return true;
   }
@@ -125,6 +127,36 @@ bool QueryResponder::try_answer_at_port(Candidate& candidate, bool is_contended)
     candidate.query_state = QueryState::kBesideAnswers;
   }
   return false;
+}
+
+bool QueryResponder::may_answer(const Packet& query) const {
+  return query.fragment == Fragment::kNone && is_valid_source(query.source) &&
+         rules_->find_prefix(query.destination)->mode == rules::Mode::kEnforce;
+}
+
+bool QueryResponder::try_answer_verified_query(Candidate& candidate) {
+  const auto is_verified = [&](const CachedQuery& query) {
+    return query.challenge != QueryChallenge::kNone && match_query(query, candidate.packet->get_payload()) &&
+           has_filter_cookie(candidate, query);
+  };
+  if (std::ranges::none_of(candidate.service->profile->get_cached_queries(), is_verified) ||
+      !may_answer(*candidate.packet)) {
+    return false;
+  }
+  FloodedPort port{};  // The limits on a verified query depend on no state of its port.
+  const std::optional<Reason> reason = answer_query(candidate, port, FloodState::kNone);
+  if (reason) candidate.reason = *reason;
+  return reason.has_value();
+}
+
+bool QueryResponder::has_filter_cookie(const Candidate& candidate, const CachedQuery& query) const {
+  const Packet& packet = *candidate.packet;
+  if (query.challenge == QueryChallenge::kA2s) {
+    return is_a2s_request(packet) && read_a2s_cookie(packet) != 0 &&
+           state_.challenge.verify_reused_cookie(packet, get_tick());
+  }
+  return query.challenge == QueryChallenge::kGameSpy4 &&
+         state_.challenge.verify_positive_cookie(packet, read_gamespy4_cookie(packet.get_payload()), get_tick());
 }
 
 QueryResponder::PortLoad QueryResponder::add_port_query(const Candidate& candidate) {
@@ -233,8 +265,13 @@ void QueryResponder::send_due_probes(const Candidate& candidate, FloodedPort& po
 void QueryResponder::record_renewal(const Candidate& candidate, FloodedPort& port) {
   if (now_ < port.next_renewal_record_time.load(std::memory_order_relaxed)) return;
   port.next_renewal_record_time.store(now_ + kRenewalRecordInterval, std::memory_order_relaxed);
-  renewals_[&port] = {.next_hop = next_hop_, .flow_hash = candidate.flow_hash, .end_time = now_ + kRenewalDuration};
-  new_renewals_.emplace_back(&port, candidate.packet);
+  const Endpoint server = get_server(*candidate.packet);
+  if (renewals_.size() >= FloodedPortTable::kPortCount && !renewals_.contains(server)) return;
+  Renewal& renewal = renewals_[server];
+  renewal.next_hop = next_hop_;
+  renewal.flow_hash = candidate.flow_hash;
+  renewal.end_time = now_ + kRenewalDuration;
+  new_renewals_.emplace_back(&renewal, candidate.packet);
 }
 
 void QueryResponder::Renewal::store_query(const Packet& query, ByteView query_datagram) {
@@ -250,17 +287,16 @@ void QueryResponder::Renewal::store_query(const Packet& query, ByteView query_da
 
 void QueryResponder::renew_replies(absl::FunctionRef<void(const Endpoint&)> send_packets) {
   next_renewal_time_ = now_ + kRenewalScanInterval;
-  absl::erase_if(renewals_, [this](const auto& entry) { return !is_enabled_ || now_ >= entry.second.end_time; });
-  for (const auto& [port, renewal] : renewals_) {
+  std::erase_if(renewals_, [this](const auto& entry) { return !is_enabled_ || now_ >= entry.second.end_time; });
+  for (auto& [server, renewal] : renewals_) {
+    FloodedPort* port = cache_.ports.find_port(server, /*may_insert=*/false, to_bucket_time(now_));
+    if (port == nullptr) port = &renewal.port;
     // While the flood lasts, its queries cause the probes.
     if (now_ < port->next_scan_time.load(std::memory_order_relaxed) + kRenewalScanInterval / 2) continue;
     Packet query{};
     if (parse_datagram(renewal.datagram, query) != ParseResult::kOk) continue;
     const rules::CompiledPrefix* prefix = rules_->find_prefix(query.destination);
-    if (prefix == nullptr || prefix->mode != rules::Mode::kEnforce ||
-        cache_.ports.find_port(get_server(query), /*may_insert=*/false, to_bucket_time(now_)) != port) {
-      continue;
-    }
+    if (prefix == nullptr || prefix->mode != rules::Mode::kEnforce) continue;
     Candidate candidate{};
     candidate.packet = &query;
     candidate.server = rules_->find_server(*prefix, query.destination);
@@ -277,7 +313,9 @@ void QueryResponder::renew_replies(absl::FunctionRef<void(const Endpoint&)> send
   }
 }
 
-std::optional<Reason> QueryResponder::answer_query(const Candidate& candidate, FloodedPort& port, bool is_flooded) {
+std::optional<Reason> QueryResponder::answer_query(const Candidate& candidate, FloodedPort& port,
+                                                   FloodState flood_state) {
+  const bool is_flooded = flood_state != FloodState::kNone;
   const Packet& packet = *candidate.packet;
   const ByteView payload = packet.get_payload();
   if (const std::optional<ByteView> session_id = match_gamespy4_handshake(payload); session_id && is_flooded) {
@@ -294,10 +332,7 @@ std::optional<Reason> QueryResponder::answer_query(const Candidate& candidate, F
 
     const bool is_a2s = query.challenge == QueryChallenge::kA2s && is_a2s_request(packet);
     const bool has_a2s_cookie = is_a2s && read_a2s_cookie(packet) != 0;
-    const bool is_verified =
-        is_a2s ? has_a2s_cookie && state_.challenge.verify_reused_cookie(packet, get_tick())
-               : query.challenge == QueryChallenge::kGameSpy4 &&
-                     state_.challenge.verify_positive_cookie(packet, read_gamespy4_cookie(payload), get_tick());
+    const bool is_verified = has_filter_cookie(candidate, query);
     // A query that the server would challenge gets no reply here either.
     const bool needs_cookie = query.challenge == QueryChallenge::kGameSpy4 ||
                               slot->get_reply_time() < slot->get_challenge_time() + ReplyCache::kLifetime;
@@ -309,6 +344,7 @@ std::optional<Reason> QueryResponder::answer_query(const Candidate& candidate, F
     }
     if (reason == Reason::kAnswered || !is_a2s || is_verified) return reason;
     // Not every client answers a challenge that the server itself would not send.
+    if (flood_state == FloodState::kPossible && !needs_cookie) return reason;
     if (!reason && has_a2s_cookie && may_have_server_cookie(candidate, port)) return std::nullopt;
     if (!reason && !exceeds_server_limit(candidate) && (!needs_cookie || may_need_server_cookie(candidate))) {
       return std::nullopt;
@@ -327,7 +363,8 @@ std::optional<Reason> QueryResponder::answer_unrefused_query(const Candidate& ca
   // one from a filter.
   const Packet& packet = *candidate.packet;
   const bool needs_server = is_a2s_request(packet) && (!is_same_query || read_a2s_cookie(packet) != 0);
-  const std::optional<Reason> reason = answer_query(candidate, port, /*is_flooded=*/!needs_server);
+  const std::optional<Reason> reason =
+      answer_query(candidate, port, needs_server ? FloodState::kNone : FloodState::kPossible);
   return reason == Reason::kReflectionLimit ? std::nullopt : reason;
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <array>
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "filter/admission/budget_charger.h"
@@ -53,7 +53,7 @@ class QueryResponder {
       GeneratedPacket& packet = packets_[completed_count_];
       packet.prepend_link_header(get_datagram(*packet.query));
     }
-    for (const auto& [port, query] : new_renewals_) renewals_[port].store_query(*query, get_datagram(*query));
+    for (const auto& [renewal, query] : new_renewals_) renewal->store_query(*query, get_datagram(*query));
     new_renewals_.clear();
   }
 
@@ -85,6 +85,12 @@ class QueryResponder {
     bool is_same_query = false;    ///< The query equals the last one of its flow.
   };
 
+  enum class FloodState : uint8_t {
+    kNone,      ///< Only a query with a filter's cookie is answered.
+    kPossible,  ///< PortLoad::may_exceed_rate: a query is challenged only if the server would challenge it.
+    kCertain,
+  };
+
   /// What a probe needs if no query causes it.
   struct Renewal {
     /// Sets `datagram` to the headers of `query`, which is in `query_datagram`.
@@ -94,9 +100,16 @@ class QueryResponder {
     Endpoint next_hop;
     uint64_t flow_hash = 0;
     Instant end_time;
+    FloodedPort port{};  ///< Used once another port has replaced this one in the FloodedPortTable.
   };
 
   bool try_answer_at_port(Candidate& candidate, bool is_contended);
+  /// Returns whether `query` is unfragmented, has a valid source, and its server is in `enforce` mode.
+  bool may_answer(const Packet& query) const;
+  /// Answers a query with a filter's cookie at a port that is not in the FloodedPortTable.
+  bool try_answer_verified_query(Candidate& candidate);
+  /// `candidate` must match `query`.
+  bool has_filter_cookie(const Candidate& candidate, const rules::CachedQuery& query) const;
   /// Charges the query to the port, which bears `flood_rate` of them. Returns whether the port is flooded. `is_busy`
   /// says that its service may be.
   bool add_offered_query(const Candidate& candidate, FloodedPort& port, uint32_t flood_rate, bool is_busy) const;
@@ -111,7 +124,7 @@ class QueryResponder {
   /// Makes renew_replies probe `port` for as long as a cookie from now is valid.
   void record_renewal(const Candidate& candidate, FloodedPort& port);
   /// Returns the reason of the query, or nothing if the cache cannot answer it.
-  std::optional<Reason> answer_query(const Candidate& candidate, FloodedPort& port, bool is_flooded);
+  std::optional<Reason> answer_query(const Candidate& candidate, FloodedPort& port, FloodState flood_state);
   /// The same for a port that only may be flooded. It refuses no query, because an honest monitor looks the same.
   std::optional<Reason> answer_unrefused_query(const Candidate& candidate, FloodedPort& port, bool is_same_query);
   /// Returns whether the server knows the cookie of the A2S request, which is not from a filter, or may know it.
@@ -142,8 +155,8 @@ class QueryResponder {
   std::deque<GeneratedPacket> packets_;
   size_t packet_count_ = 0;
   size_t completed_count_ = 0;
-  absl::flat_hash_map<FloodedPort*, Renewal> renewals_;
-  std::vector<std::pair<FloodedPort*, const Packet*>> new_renewals_;  ///< They lack their datagram.
+  std::map<Endpoint, Renewal> renewals_;                          ///< By server. At most FloodedPortTable::kPortCount.
+  std::vector<std::pair<Renewal*, const Packet*>> new_renewals_;  ///< They lack their datagram.
   Instant next_renewal_time_;
   Counter probe_count_;
   Counter reply_byte_count_;

@@ -103,6 +103,7 @@ class QuerySite : public TestFilter {
   Duration flood_interval = 50us;
   bool is_server_running = true;
   bool has_a2s_challenge = true;
+  bool drops_probes = false;     ///< A firewall in front of the server does.
   Duration reply_interval = 0s;  ///< The server drops a getinfo that comes sooner after the last.
   Duration reply_delay = 0s;     ///< Of the replies to probes, between the tracker and the filter.
   /// By the prefix of an A2S request: what the server sends instead of its usual datagram.
@@ -123,6 +124,7 @@ class QuerySite : public TestFilter {
     const std::string text(to_string_view(packet.get_payload()));
     last_probe = {{packet.source, packet.destination, packet.source_port, packet.destination_port},
                   {text.begin(), text.end()}};
+    if (drops_probes) return;
     for (const std::string& reply : deliver_query(text)) {
       report_reply(last_probe.key, reply.size() > kProbeReplySizeMax ? "" : reply);
     }
@@ -268,6 +270,62 @@ TEST(QueryCache, AcceptsItsCookiesFor30SecondsAfterTheFlood) {
   EXPECT_EQ(site.filter.get_query_responder().get_probe_count(), probe_count);
 }
 
+TEST(QueryCache, AcceptsItsCookiesAfterFloodsAtOtherPorts) {
+  QuerySite site("[[server]]\naddress = '203.0.113.10'\nservices = ['udp/27015', 'udp/30000-50000:quake3']");
+  site.send_flood(kHandshake, 2500ms);
+  const std::string request = "\xfe\xfd\x00SESS"s + encode_cookie(site.send_query(kBrowser, kHandshake)->substr(5));
+  site.run_idle(2s);
+  site.is_server_running = false;
+  site.flood_interval = 1us;
+  for (site.server.port = 30'000; site.server.port < 50'000; ++site.server.port) site.send_flood(kGetInfo, 12us);
+  site.server.port = kGamePort;
+  site.is_server_running = true;
+  site.server_name = "second";
+  site.run_idle(25s);
+  EXPECT_THAT(site.send_query(kBrowser, request), Optional("\0SESSsecond"s));
+  EXPECT_EQ(site.send_query({kPlayer, 40'001}, request), std::nullopt);
+}
+
+/// Starts `returning` beside `running`, which gives it its replies.
+void hand_over_replies(const QuerySite& running, QuerySite& returning) {
+  returning.context.now = returning.context.share_start = running.context.now;
+  returning.table.set_clock(running.table.get_clock());
+  for (const ProbeReply& reply : running.receiver.list_recent_replies(running.context.now)) {
+    returning.receiver.receive_reply(reply, *returning.context.rules, returning.context.now);
+  }
+}
+
+TEST(QueryCache, AFilterThatReturnsAfterTheFloodAcceptsTheCookiesOfTheOthers) {
+  QuerySite running;
+  running.send_flood(kHandshake, 2500ms);
+  const std::string request = "\xfe\xfd\x00SESS"s + encode_cookie(running.send_query(kBrowser, kHandshake)->substr(5));
+  const std::string a2s_request = kInfoRequest + running.send_query(kBrowser, kInfoRequest).value().substr(5);
+  running.run_idle(20s);
+  QuerySite returning;
+  hand_over_replies(running, returning);
+  returning.server_name = "second";
+  returning.context.now += 1s;  // Its budgets start empty.
+  EXPECT_THAT(returning.send_query(kBrowser, request), Optional("\0SESSfirst"s));
+  EXPECT_THAT(returning.send_query(kBrowser, a2s_request), Optional(kHeader + "Ifirst"));
+  EXPECT_THAT(returning.send_query(kBrowser, kInfoRequest + "COOK"), Optional(kHeader + "Isecond"));
+  EXPECT_THAT(returning.send_query(kBrowser, kGetInfo), Optional(testing::EndsWith("second")));
+  EXPECT_EQ(returning.send_query({kPlayer, 40'001}, request), std::nullopt);
+  returning.push_rules("[modes]\n'203.0.113.10' = 'observe'");
+  EXPECT_EQ(returning.send_query(kBrowser, request), std::nullopt);
+}
+
+// A known issue of the README: only a filter that has received the flood renews the replies.
+TEST(QueryCache, AcceptsItsCookiesAfterEveryFilterHasRestarted) {
+  QuerySite stopped;
+  stopped.send_flood(kHandshake, 2500ms);
+  const std::string request = "\xfe\xfd\x00SESS"s + encode_cookie(stopped.send_query(kBrowser, kHandshake)->substr(5));
+  QuerySite returning;
+  hand_over_replies(stopped, returning);
+  returning.run_idle(10s);
+  const bool is_answered = returning.send_query(kBrowser, request).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered), "is_answered");
+}
+
 TEST(QueryCache, RenewsNoReplyThatTheRulesExclude) {
   for (const std::string rules : {"[site]\nquery_reply_bytes_per_second = 0", "[modes]\n'203.0.113.10' = 'observe'",
                                   "[limits.default]\nquery_packets_per_second = 0",
@@ -308,11 +366,7 @@ TEST(QueryCache, AReturningFilterAnswersAtOnceButNoLongerThanTheOthers) {
   running.send_flood(kGetInfo, 1500ms);
   QuerySite returning;
   returning.is_server_running = false;
-  returning.context.now = returning.context.share_start = running.context.now;
-  returning.table.set_clock(running.table.get_clock());
-  for (const ProbeReply& reply : running.receiver.list_recent_replies(running.context.now)) {
-    returning.receiver.receive_reply(reply, *returning.context.rules, returning.context.now);
-  }
+  hand_over_replies(running, returning);
   returning.send_flood(kGetInfo, 1s);
   EXPECT_GE(returning.reason_counts[Reason::kAnswered], 19'995);
   EXPECT_THAT(returning.send_query(kBrowser, kInfoRequest), Optional(testing::StartsWith(kHeader + "A")));
@@ -529,7 +583,42 @@ TEST(QueryCache, PassesNoFloodFromOneNetworkToTheServer) {
   EXPECT_EQ(site.reason_counts[Reason::kQuery], 0);
 }
 
+// A known issue of the README: the cache answers a monitor above one filter's share of the port's rate.
 TEST(QueryCache, CountsTheQueriesOfOneFlowOnceForTheSite) {
+  QuerySite site("[[server]]\naddress = '203.0.113.10'\nservices = ['udp/27015:quake3']");
+  site.context.filters_in_use = 16;
+  for (int index = 0; index < 100; ++index, site.context.now += 250ms) site.send_query(kBrowser, kGetInfo);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(site.reason_counts[Reason::kQuery], 100), "kQuery");
+  EXPECT_EQ(site.reason_counts[Reason::kQuery] + site.reason_counts[Reason::kAnswered], 100);
+}
+
+/// One flow sends A2S_INFO for 25 s to a GoldSrc server that does not challenge it. Returns how many get no info reply.
+int count_unanswered_monitor_queries(uint32_t filter_count, int rate) {
+  QuerySite site("[[server]]\naddress = '203.0.113.10'\nservices = ['udp/27015:goldsrc']");
+  site.context.filters_in_use = filter_count;
+  site.has_a2s_challenge = false;
+  site.server_name = std::string(200, 'x');
+  int unanswered_count = 0;
+  for (int index = 0; index < 25 * rate; ++index, site.context.now += Duration(1s) / rate) {
+    site.table.set_clock({Tick{static_cast<uint32_t>(site.context.now.time_since_epoch() / kTickDuration)}});
+    unanswered_count += static_cast<int>(site.send_query(kBrowser, kInfoRequest) != kHeader + "I" + site.server_name);
+  }
+  return unanswered_count;
+}
+
+TEST(QueryCache, SendsAMonitorNoChallengeThatTheServerWouldNotSend) {
+  for (const auto& [filter_count, rate] : {std::pair{3, 15}, {8, 6}, {16, 15}, {64, 6}}) {
+    EXPECT_EQ(count_unanswered_monitor_queries(filter_count, rate), 0) << filter_count << " filters";
+  }
+}
+
+// A known issue of the README: at the highest load level, a filter does not record which flows repeat a query.
+TEST(QueryCache, AnswersAFastMonitorAtOneOf64Filters) {
+  const int unanswered_count = count_unanswered_monitor_queries(64, 15);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unanswered_count, 0), "unanswered_count");
+}
+
+TEST(QueryCache, RefusesNoQueryOfOneFlowBelowThePortsRate) {
   QuerySite site("[[server]]\naddress = '203.0.113.10'\nservices = ['udp/27015:quake3']");
   site.context.filters_in_use = 16;
   site.server_name = std::string(1300, 'x');
@@ -636,6 +725,7 @@ struct ClientForm {
   bool has_info_challenge = true;
   std::string site_limits;
   bool is_left_to_admission = false;  ///< Otherwise every client is answered.
+  bool drops_probes = false;
 };
 
 void PrintTo(const ClientForm& form, std::ostream* output) { *output << form.name; }
@@ -645,6 +735,7 @@ int count_answered_clients(const ClientForm& form, bool has_cache) {
                  (has_cache ? form.site_limits : "query_reply_bytes_per_second = 0"));
   site.a2s_replies = form.a2s_replies;
   site.has_a2s_challenge = form.has_info_challenge;
+  site.drops_probes = form.drops_probes;
   site.flood_interval = Duration(1s) / form.flood_rate;
   TokenBucket quake3_bucket{};
   std::map<int64_t, int> counts_by_minute;
@@ -753,6 +844,43 @@ TEST_P(QueryClient, IsAnsweredAsOftenAsWithoutTheCache) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, QueryClient, testing::ValuesIn(list_client_forms()), testing::PrintToStringParamName());
+
+/// It gets one cookie, and uses it from another port.
+bool run_port_changing_client(QuerySite& site, const Endpoint& client) {
+  const std::string challenge = site.send_query(client, kPlayerRequest + kHeader).value_or("");
+  site.send_flood(kInfoRequest, 10ms);
+  return challenge.starts_with(kHeader + "A") &&
+         has_reply(site.exchange_datagrams({client.address, 40'001}, kInfoRequest + challenge.substr(5)),
+                   kHeader + "I");
+}
+
+class KnownQueryClientIssue : public testing::TestWithParam<ClientForm> {};
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST_P(KnownQueryClientIssue, IsAnsweredAsOftenAsWithoutTheCache) {
+  const int uncached_count = count_answered_clients(GetParam(), /*has_cache=*/false);
+  const int cached_count = count_answered_clients(GetParam(), /*has_cache=*/true);
+  RecordProperty("counts", std::to_string(uncached_count) + " to " + std::to_string(cached_count));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(cached_count, uncached_count), "cached_count");
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    , KnownQueryClientIssue,
+    testing::Values(ClientForm{"OneChallengeForTwoPorts", "source", kInfoRequest, run_port_changing_client, {}, 2500},
+                    ClientForm{"OneChallengeOfInfoForLargeRules",
+                               "source",
+                               kInfoRequest,
+                               make_one_challenge_client(kInfoRequest, kLargeRules),
+                               {{kRulesRequest, kLargeRules}},
+                               2500},
+                    ClientForm{.name = "FirewallThatDropsProbes",
+                               .profile = "generic",
+                               .flood = kGetInfo,
+                               .client = make_single_query(kGetInfo, kHeader + "infoResponse"),
+                               .flood_rate = 250,
+                               .client_count = 500,
+                               .drops_probes = true}),
+    testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace seawall::filter
