@@ -23,4 +23,4 @@ that input, and fails with the attempt.
 
 A `deny` rule for the port, in the same push, ends the flow.
 
-**Test:** `KnownHintIssues.UnprovenFlowGetsNoSessionAfterAPushClosesItsPort` is expected to fail.
+**Test:** `ClosedPort.UnprovenFlowGetsNoSessionAfterAPushClosesItsPort` is expected to fail.

@@ -125,8 +125,9 @@ def test_linux_clients_connect_during_a_syn_flood(
         assert get_counters()["forwarded"]["admitted_verified"] == min(CLIENT_COUNT, 4 * address_count)
 
 
+@pytest.mark.parametrize("stop_signal", [signal.SIGINT, signal.SIGKILL], ids=["stop", "crash"])
 def test_the_only_filter_keeps_a_challenge_answer_across_its_restart(
-    create_cluster: Callable[..., LocalCluster],
+    create_cluster: Callable[..., LocalCluster], request: pytest.FixtureRequest, stop_signal: signal.Signals
 ) -> None:
     cluster = create_cluster("--filters", 1).start()
     cluster.push_rules(RULES.replace("flows_per_second = 20", "flows_per_second = 1"))
@@ -152,7 +153,10 @@ def test_the_only_filter_keeps_a_challenge_answer_across_its_restart(
         router.send_to_first_filter(build_segment(int.from_bytes(challenge[28:32]), 0x04))
         wait_until(lambda: cluster.get_nodes()["filter-1"]["counters"]["dropped"]["challenge_answer"] == 1)
         pid = cluster.get_nodes()["filter-1"]["pid"]
-        os.kill(pid, signal.SIGINT)
+        os.kill(pid, stop_signal)
         wait_until(lambda: cluster.get_nodes().get("filter-1", {}).get("pid", pid) != pid)
         cluster.wait_until_ready()
+        if stop_signal == signal.SIGKILL:
+            reason = "only a filter that stops stores its challenge answers"
+            request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason))
         assert send_syn_in_a_flood(router) == build_segment(7, 0x02)

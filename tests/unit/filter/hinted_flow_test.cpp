@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/filter/test_filter.h"
 
 namespace seawall::filter {
@@ -62,6 +64,50 @@ TEST(ExpectedReply, IsIgnoredByTheFilterThatAdmittedTheCauseOfTheServersPacket) 
     EXPECT_EQ(test.get_reason(packet), reason);
   }
   EXPECT_TRUE(test.state.contacted_pairs.is_empty(FlowCache::to_time(test.context.now)));
+}
+
+// A known issue of the README, whose hint ExpectedReply.FollowsNoAnswerWhoseCauseTheMirrorLost shows.
+// EXPECT_NONFATAL_FAILURE marks the checks that are expected to fail.
+TEST(ExpectedReply, OfAnAnswerWhoseCauseTheMirrorLostIsIgnoredByEveryFilter) {
+  TestFilter admitting_filter;
+  TestFilter other_filter;
+  const PacketSpec spoofed_packet = make_udp(kPlayer, 5000);
+  ASSERT_TRUE(admitting_filter.is_forwarded(spoofed_packet));
+  const auto passes_deny_rule = [&](TestFilter& test) {
+    add_hint(test, spoofed_packet, HintKind::kExpectedReply);
+    test.push_rules("[[rule]]\naction = 'deny'\nsource = '198.51.100.1'");
+    return test.is_forwarded(spoofed_packet);
+  };
+  EXPECT_FALSE(passes_deny_rule(admitting_filter));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(passes_deny_rule(other_filter)), "passes_deny_rule");
+
+  const auto outranks_flood = [](TestFilter& test) {
+    test.push_rules("");
+    test.context.now += 14min;
+    test.flood_udp(2s);
+    return test.is_forwarded(make_udp(kPlayer, 5001));
+  };
+  EXPECT_FALSE(outranks_flood(admitting_filter));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(outranks_flood(other_filter)), "outranks_flood");
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST(ExpectedReply, ThatOvertakesItsHintPassesInABurstOfLookUps) {
+  const auto count_dropped_replies = [](Duration hint_delay) {
+    TestFilter test;
+    test.context.filters_in_use = 3;
+    int dropped_count = 0;
+    for (uint16_t port = 40'000; port < 40'100; ++port, test.context.now += 1ms) {
+      const PacketSpec reply = make_udp(kPlayer, 53, kServer, port);
+      if (hint_delay == 0ms) add_hint(test, reply, HintKind::kExpectedReply);
+      dropped_count += test.is_forwarded(reply) ? 0 : 1;
+      test.context.now += hint_delay;
+      add_hint(test, reply, HintKind::kExpectedReply);
+    }
+    return dropped_count;
+  };
+  EXPECT_EQ(count_dropped_replies(0ms), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_dropped_replies(1ms), 0), "count_dropped_replies");
 }
 
 TEST(OtherHints, DoNotOverrideADenyRule) {

@@ -1,5 +1,7 @@
 // Flows that are past their handshake and have neither a session nor a hint.
 
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/filter/test_filter.h"
 
 namespace seawall::filter {
@@ -90,6 +92,19 @@ TEST(RunningTcp, RemoteResumesAConnectionAtAClosedLowPortOnlyAfterTheServerHasSe
   EXPECT_EQ(test.send_traffic(1, 5s, get_retransmission)[Reason::kClosedPort], 5);
   test.state.add_hints(std::array{Hint{TestFilter::make_key(segment), HintKind::kExpectedReply}}, test.context.now);
   EXPECT_EQ(test.get_reason(segment), Reason::kExpectedReply);
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST(RunningTcp, RemoteResumesAConnectionAtAClosedLowPort) {
+  TestFilter test;
+  PacketSpec segment = make_data_segment(kPlayer);
+  segment.destination_port = 20000;
+  test.add_session(segment);
+  ExpiryClock clock{Tick{1100 + 4 * 7200}};
+  clock.horizons.fill(clock.tick);
+  test.table.set_clock(clock);
+  const int dropped_count = test.send_traffic(1, 5s, [&](uint32_t) { return segment; })[Reason::kClosedPort];
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(dropped_count, 5), "dropped_count");
 }
 
 TEST(RunningTcp, KeepaliveAfterTwoIdleHoursGoesBeforeAFlood) {

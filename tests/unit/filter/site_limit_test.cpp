@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 #include <map>
 #include <numeric>
@@ -395,6 +397,15 @@ TEST(SiteLimit, WorstSecondOfAFloodIsWithinTheDocumentedBound) {
           << test_case.filter_count << " filters, " << preceding_rate;
     }
   }
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST(SiteLimit, FloodAfterAStreamAt64DistantFiltersStaysNearTwiceTheLimit) {
+  TestSite site(64);
+  site.report_delay = 20ms;
+  site.offer_traffic({0.95}, 1500ms);
+  site.offer_traffic(Rates(64, 5), 1200ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(site.compute_peak_rate(), 2.2), "compute_peak_rate");
 }
 
 TEST(SiteLimit, ReportsThatArriveTogetherAfterAStallCostNoPacket) {

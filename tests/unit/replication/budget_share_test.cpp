@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/replication/test_cluster.h"
@@ -24,6 +25,25 @@ TEST(BudgetShare, CountsEveryFilterThatRoutersMayUse) {
   cluster.run_for(200ms);
   EXPECT_EQ(lease.get_health(cluster.now), Health::kDegraded);
   EXPECT_EQ(lease.filters_in_use, 3);
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST(BudgetShare, CountsACutOffFilterThatAnotherRouterUses) {
+  TestCluster cluster(3, 3);
+  cluster.start_all();
+  // Only node 3 has BFD sessions with the second router, which uses it also while it is degraded.
+  for (NodeId id = 0; id < 6; ++id) {
+    const uint8_t routers = id == 3 ? 0b10 : 0b01;
+    cluster.get_node(id).routing = {
+        .listed_routers = 0b11, .ready_routers = routers, .usable_routers = routers, .may_have_stale_session = false};
+  }
+  cluster.run_for(1s);
+  for (const NodeId peer : {0, 1, 2, 4, 5}) cluster.cut_link(3, peer);
+  cluster.run_for(5s);
+  ASSERT_EQ(cluster.get_node(3).lease.get_health(cluster.now), Health::kDegraded);
+  double share_sum = 0;
+  for (const NodeId filter : {3, 4, 5}) share_sum += 1.0 / cluster.get_node(filter).lease.filters_in_use;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(share_sum, 1.01), "share_sum");
 }
 
 TEST(BudgetShare, ExcludesAFilterWhileItIsDrained) {

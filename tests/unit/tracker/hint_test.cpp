@@ -1,4 +1,6 @@
 // Which mirrored packets lead to hints. Half-open flows must lead to none.
+#include <gtest/gtest-spi.h>
+
 #include "tracker/request_limiter.h"
 #include "tracker_fixture.h"
 
@@ -61,6 +63,14 @@ TEST(ExpectedReply, FollowsNoAnswerThatOvertakesItsCauseOrIsLate) {
   tracker.is_late = true;
   tracker.mirror_udp({kRemote, kServer, kRemotePort + 1, kServerPort}, true, "02");
   EXPECT_EQ(tracker.count_hints(), 0);
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST(ExpectedReply, FollowsNoAnswerWhoseCauseTheMirrorLost) {
+  TestTracker tracker;
+  tracker.mirror_udp(kKey, true, "02");
+  const auto hint_count = tracker.count_hints();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hint_count, 0), "hint_count");
 }
 
 TEST(ExpectedReply, FloodWhoseCausesLagMakesFewHintsInFewBatchesAndSparesALightServer) {
@@ -184,6 +194,16 @@ TEST(ClosedPort, UdpFlowThatTheRemoteStartsAtAClosedPortGetsNoSession) {
   EXPECT_TRUE(tracker.confirmer.get_active_flows().empty());
 }
 
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST(ClosedPort, UdpFlowThatTheRemoteStartsAtAClosedPortGetsNoHint) {
+  TestTracker tracker(make_spec_with_closed_ports());
+  const SessionKey key{kRemote, kServer, kRemotePort, 34197};
+  tracker.mirror_udp(key, false, "01");
+  tracker.mirror_udp(key, true, "02");
+  const auto hint_count = tracker.count_hints();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hint_count, 0), "hint_count");
+}
+
 TEST(ClosedPort, UdpFlowThatTheServerStartsGetsASession) {
   TestTracker tracker(make_spec_with_closed_ports());
   const SessionKey key{kRemote, kServer, kRemotePort, 34197};
@@ -228,8 +248,9 @@ TEST(ClosedPort, AnswerToASpoofedPacketMakesNoSessionIfAnotherWorkerReceivesIt) 
   }
 }
 
-// A documented limit: the mirror shows the same packets for a flow that the server starts, which the rules allow.
-TEST(ClosedPort, FlowThatTheServerContinuesAfterAPushCountsAsItsOwn) {
+// A known issue of the README: the mirror shows the same packets for a flow that the server starts, which the rules
+// allow. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST(ClosedPort, UnprovenFlowGetsNoSessionAfterAPushClosesItsPort) {
   TestTracker tracker(make_spec("quake3"));
   tracker.mirror_exchange(kKey);
   ASSERT_TRUE(tracker.confirmations.empty());
@@ -238,8 +259,8 @@ TEST(ClosedPort, FlowThatTheServerContinuesAfterAPushCountsAsItsOwn) {
     tracker.now += 1100ms;
     mirror_flow_packet(tracker, closed_rules, is_outbound);
   }
-  ASSERT_FALSE(tracker.confirmations.empty());
-  EXPECT_EQ(tracker.confirmations[0].level, ProofLevel::kWeak);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tracker.confirmations.empty()), "confirmations");
+  for (const auto& confirmation : tracker.confirmations) EXPECT_EQ(confirmation.level, ProofLevel::kWeak);
 }
 
 TEST(ExpectedReply, IsRepeatedTwicePerSecondForAStream) {
