@@ -74,7 +74,7 @@ void HealthMonitor::update_health() {
   const std::optional<NodeId> primary = view_.find_primary();
   if (primary && peers_.get_peer(*primary).summary.accepts_inserts.value_or(true)) insert_time_ = basis_;
   lease.has_tracker_quorum = clock_.is_recent(std::min(basis_, insert_time_), kResponseTimeout + kDiscoveryTime);
-  lease.is_mirror_silent = mirror_monitor_.update_withdrawal(get_ready_since());
+  lease.is_mirror_silent = mirror_monitor_.update_withdrawal(was_ready ? get_ready_since() : Instant::max());
   if (!store_.is_verified() || !local_.is_member() || local_.report.requests_leave) {
     lease.member_until = kNever;
   } else if (local_.summary.is_current) {

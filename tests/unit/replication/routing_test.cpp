@@ -69,6 +69,21 @@ TEST_F(RoutingTest, BurstOfJoinsBeforeASilenceWithdrawsNoTracker) {
   EXPECT_FALSE(is_withdrawn(0) || is_withdrawn(1) || is_withdrawn(2));
 }
 
+TEST_F(RoutingTest, JoinsDuringAPauseOfATrackerAreNoEvidence) {
+  constexpr NodeId kPaused = 2;
+  run_mirror(2s, {0, 1, kPaused});
+  for (uint32_t step = 0; step < 1000; ++step) {  // The messages for the paused tracker wait in its queue.
+    cluster.now += 1ms;
+    const SessionEntry entry{{.remote = Address::from_ipv4(1'000'000 + step), .server = Address::from_ipv4(2)},
+                             {.proof = ProofLevel::kStrong}};
+    for (const NodeId id : {0, 1}) cluster.get_node(id).replica.set_last_packet_time(cluster.now);
+    cluster.get_node(0).replica.submit_inserts({&entry, 1}, InsertKind::kConfirmed, cluster.now);
+    for (const NodeId id : {0, 1, 3, 4}) cluster.get_node(id).run_step(cluster.now);
+  }
+  cluster.run_for(2s);
+  EXPECT_FALSE(is_withdrawn(kPaused));
+}
+
 TEST_F(RoutingTest, OneFlowThatIsConfirmedRepeatedlyIsNoEvidence) {
   const SessionEntry entry{{.remote = Address::from_ipv4(1), .server = Address::from_ipv4(2)},
                            {.proof = ProofLevel::kWeak}};
