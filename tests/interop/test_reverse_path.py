@@ -47,6 +47,32 @@ def test_replies_pass_a_router_without_rp_filter(site: RoutedSite, router_comman
     assert client.recv(100) == b"reply"
 
 
+@pytest.mark.parametrize("server_interface", ["servers", "scrub"])
+def test_a_routed_filter_returns_a_packet_without_a_route_to_its_source(
+    site: RoutedSite, server_interface: str
+) -> None:
+    node = create_node(site)
+    servers = site.servers
+    if server_interface == "scrub":
+        servers = Namespace(site.directory, site.cleanup)
+        site.router.connect_peer("server", servers, ["192.0.2.99/24", f"{UDP_SERVER}/32"])
+        site.router.run_script(f"ip link set server master scrub; ip route add {UDP_SERVER} via 192.0.2.99")
+    servers.run_script("sysctl -q net.ipv4.conf.{all,eth0}.rp_filter=0")
+    script = write_edited_script(site, filter_delivery="routed", server_interface=server_interface)
+    site.router.run_command("bash", script, "create")
+    site.router.run_script(f"ip route add default via {NODE_ADDRESS} table 100")
+    server = bind_socket(servers, UDP_SERVER)
+    server.settimeout(TIMEOUT_SECONDS)
+    bind_socket(node, "100.64.0.9").sendto(b"returned", server.getsockname())
+    assert server.recv(100) == b"returned"
+
+
+def test_no_rule_sends_the_packets_of_routed_filters_back_to_them(site: RoutedSite) -> None:
+    create_node(site)
+    site.router.run_command("bash", write_edited_script(site, filter_delivery="routed"), "create")
+    assert site.router.run_command("ip", "rule", "list", "iif", "scrub", "lookup", "100") == ""
+
+
 def test_a_repeated_create_keeps_the_reverse_path_rule(site: RoutedSite) -> None:
     site.router.run_command(ROUTER_FILES / "tunnels", "create")
     script = """

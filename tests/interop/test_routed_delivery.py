@@ -4,6 +4,7 @@ import contextlib
 import socket
 import struct
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -109,6 +110,29 @@ def test_filter_is_down_while_its_output_link_or_gateway_is(cluster: LinkedClust
     wait_until_down("the next hop 192.0.3.1 does not answer ARP on eth1")
     cluster.router.run_script("ip address add 192.0.3.1/24 dev tap")
     assert_packet_is_forwarded()
+
+
+@pytest.mark.xfail(raises=TimeoutError, strict=False, reason="a known issue of the README")
+@pytest.mark.parametrize(
+    ("host", "script"),
+    [
+        ("router", "ip address flush dev tap"),
+        ("machine", "ip link set eth0 mtu 1400"),
+        ("machine", f"ip address del {MACHINE_IPV6}/64 dev eth0"),
+    ],
+    ids=["silent_next_hop", "low_mtu", "lost_ipv6_address"],
+)
+def test_filter_that_cannot_carry_its_sessions_withdraws(cluster: LinkedCluster, host: str, script: str) -> None:
+    cluster.router.run_script("ip address add 192.0.3.1/24 dev tap")
+    cluster.machine.run_script("ip address add 192.0.3.2/24 dev eth1")
+    cluster.edit_config(r"^next_hop = .*", f'next_hop = "192.0.3.1:{VXLAN_PORT}"')
+    cluster.link_node("filter-1", f'{INPUT_SETTING}\noutput_interface = "eth1"\nipv6_address = "{MACHINE_IPV6}"')
+    cluster.start()
+    wait_until(lambda: cluster.get_status("filter-1")["state"] == "ready")
+    getattr(cluster, host).run_script(script)
+    time.sleep(2)
+    if cluster.get_status("filter-1")["state"] == "ready":
+        raise TimeoutError(f"filter-1 is still ready 2 s after {script!r}")
 
 
 def test_packets_of_two_routers_return_to_their_own(cluster: LinkedCluster) -> None:
