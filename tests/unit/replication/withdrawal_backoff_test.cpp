@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/replication/test_cluster.h"
@@ -120,6 +121,20 @@ TEST_F(WithdrawalBackoffTest, FlappingNodeOfEitherRoleWaitsFromItsSecondWithdraw
       EXPECT_NEAR((70ms + interrupt_router_link({id})) / 1ms, expected / 1ms, 5);
     }
   }
+}
+
+// A known issue of the README: BFD is up again before the replication thread learns of the withdrawal.
+TEST_F(WithdrawalBackoffTest, FilterThatStallsRepeatedlyWaits) {
+  for (int stall_index = 0; stall_index < 3; ++stall_index) {
+    measure_time_until(kFilter, true);
+    run_for(500ms);
+    auto paused = cluster.nodes.extract(kFilter);
+    cluster.run_for(200ms);
+    cluster.nodes.insert(std::move(paused));
+    cluster.run_for(50ms);
+  }
+  const Duration backoff = measure_time_until(kFilter, true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(backoff, 500ms), "backoff");
 }
 
 TEST_F(WithdrawalBackoffTest, RuleChangesDoNotProlongABackoff) {
