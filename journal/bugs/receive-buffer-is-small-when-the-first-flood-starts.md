@@ -1,12 +1,19 @@
-# A filter's receive buffer is still small when its first flood starts (open)
+# A filter's receive buffer was still small when its first flood started
 
 **Found by:** a model tester (overload). `docs/filtering.md` says that the buffer holds at least 300 ms of up to 1.3 GB/s.
 
 **Symptom:** A filter pauses for 130 ms as its first flood of 900,000 packets of 1,400 bytes per second begins. With a BFD interval of 100 ms it stays in use.
-Its socket overflows, and sessions lose 1,787 and 1,901 packets in two runs of 17fe8776, and 2,072 with 503db637. The same pause 3 s into the flood loses none, in two runs.
+Its socket overflowed, and sessions lost 1,787 and 1,901 packets in two runs of 17fe8776, and 2,072 with 503db637. The same pause 3 s into the flood lost none, in two runs.
 
-**Cause:** `ReceiveBufferSizer` follows the bytes that the worker has read. Until then the buffer has 64 MiB, which holds about 100 ms at that rate.
+**Cause:** `ReceiveBufferSizer` followed the bytes that the worker had read. Until then the buffer had 64 MiB, which holds about 100 ms at that rate.
 
-**Fix:** None yet. Only queued packets take memory, so a filter could ask for 256 MiB from the start, without the sizer.
+**Fix:** The buffer has 256 MiB from the start. The size that follows the input applies only from a backlog of 300 ms until the queue is empty.
+The case lost 0 and 0 packets, alternating with 1,791 and 1,895 of 7d647803.
 
-**Test:** None yet.
+**Rejected by arithmetic:** A fixed size without the sizer. A worker that reads 400,000 single packets per second, at about 800 bytes of kernel memory each,
+would delay every packet by 1.6 s in a lasting overload, instead of 0.4 s.
+
+**Test:** `SocketQueue.HasItsLargestReceiveBufferBeforeTheFirstRead` and `ReceiveBufferSizer.LimitsTheSizeFromAnOldBacklogUntilTheQueueIsEmpty`.
+The alert test's `overflow_sockets` needs 600 MB instead of 240 MB to overflow a paused filter.
+
+**Cost:** The queue of a paused filter can take 512 MiB per worker, also before its first fast flood.

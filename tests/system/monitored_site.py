@@ -118,9 +118,10 @@ def push_rules_to_unwritable_disk(site: Site) -> None:
 
 
 def overflow_sockets(site: Site) -> None:
-    for name in ("filter-2", "tracker-3"):
+    # The kernel doubles the 256 MiB that a filter requests, and the 64 MiB of a tracker.
+    for name, packet_count in (("filter-2", 10_000), ("tracker-3", 4000)):
         site.send_signal(name, signal.SIGSTOP)
-        for _ in range(4000):  # The kernel doubles the 64 MiB that a node requests.
+        for _ in range(packet_count):
             site.network.send_packet(site.nodes[name], bytes(60000))
         site.send_signal(name, signal.SIGCONT)
         site.wait_for_counter(name, "socket_drops")

@@ -24,7 +24,7 @@ std::shared_ptr<SocketQueue> bind_udp_socket(const UdpPortOptions& options, bool
   }
   auto queue = std::make_shared<SocketQueue>(std::move(socket));
   if (options.buffer_bytes_max > options.buffer_bytes) {
-    queue->enable_buffer_growth(options.buffer_bytes, options.buffer_bytes_max);
+    queue->enable_buffer_sizing(options.buffer_bytes, options.buffer_bytes_max);
   }
   return queue;
 }

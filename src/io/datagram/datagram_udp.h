@@ -16,7 +16,7 @@ struct UdpPortOptions {
   bool timestamps = false;                      ///< For get_arrival_time and get_backlog_age.
   std::chrono::nanoseconds receive_interval{};  ///< See ReceivePacer. Zero reads each datagram as soon as it arrives.
   std::size_t buffer_bytes = std::size_t{32} << 20U;  ///< Without CAP_NET_ADMIN, net.core.rmem_max limits it.
-  std::size_t buffer_bytes_max = 0;  ///< If higher, the receive buffer grows up to it. See ReceiveBufferSizer.
+  std::size_t buffer_bytes_max = 0;  ///< If higher, the usual size of the receive buffer. See ReceiveBufferSizer.
 };
 
 /// Opens one UDP socket. Throws Error if `options.local` is in use or is not an address of this machine.

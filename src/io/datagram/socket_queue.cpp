@@ -26,15 +26,16 @@ void set_socket_buffers(const FileDescriptor& socket, size_t size) {
 SocketQueue::SocketQueue(FileDescriptor socket, MirrorFormat format)
     : socket_(std::move(socket)), format_(format), last_empty_time_(read_clock()) {}
 
-void SocketQueue::enable_buffer_growth(size_t initial_size, size_t size_max) {
-  buffer_sizer_.emplace(initial_size, size_max, read_clock());
+void SocketQueue::enable_buffer_sizing(size_t size_min, size_t size_max) {
+  buffer_sizer_.emplace(size_min, size_max, read_clock());
+  set_buffer_size(socket_, SO_RCVBUFFORCE, SO_RCVBUF, size_max);
 }
 
-void SocketQueue::resize_buffer(size_t read_byte_count, Instant now) {
-  if (!buffer_sizer_ || read_byte_count == 0) return;
+void SocketQueue::resize_buffer(size_t read_byte_count, Backlog backlog, Instant now) {
+  if (!buffer_sizer_) return;
   const std::unique_lock lock(sizer_mutex_, std::try_to_lock);
   if (!lock) return;
-  if (const auto size = buffer_sizer_->record_read(read_byte_count, now)) {
+  if (const auto size = buffer_sizer_->record_read(read_byte_count, backlog, now)) {
     set_buffer_size(socket_, SO_RCVBUFFORCE, SO_RCVBUF, *size);
   }
 }
@@ -43,9 +44,10 @@ Backlog SocketQueue::dequeue_packets(ReceiveBatch& batch, Instant now) {
   if (!batch.has_message_room()) return measure_backlog(now);
   const size_t previous_byte_count = batch.get_message_byte_count();
   const bool is_empty = batch.read_socket(socket_.get(), format_);
-  resize_buffer(batch.get_message_byte_count() - previous_byte_count, now);
   // The next packet is at most as old as the last one read.
-  return compute_backlog(is_empty ? std::nullopt : std::optional(batch.get_last_arrival_time()), now);
+  const Backlog backlog = compute_backlog(is_empty ? std::nullopt : std::optional(batch.get_last_arrival_time()), now);
+  resize_buffer(batch.get_message_byte_count() - previous_byte_count, backlog, now);
+  return backlog;
 }
 
 Backlog SocketQueue::measure_backlog(Instant now) {

@@ -48,8 +48,8 @@ class SocketQueue final : public ReceiveQueue {
   /// Returns the size that the kernel granted, in the unit of set_socket_buffers.
   size_t read_buffer_size() const { return read_usage().capacity / 2; }
   Endpoint read_local_endpoint() const;
-  /// Lets the receive buffer grow from `initial_size` with the rate of its input. Call it before the first read.
-  void enable_buffer_growth(size_t initial_size, size_t size_max);
+  /// Lets a ReceiveBufferSizer choose the size of the receive buffer. Call it before the first read.
+  void enable_buffer_sizing(size_t size_min, size_t size_max);
 
  private:
   struct Usage {
@@ -63,7 +63,7 @@ class SocketQueue final : public ReceiveQueue {
   /// `arrival_time` is that of the oldest packet, or nothing for an empty queue.
   Backlog compute_backlog(std::optional<ReceiveBatch::ArrivalTime> arrival_time, Instant now);
   Usage read_usage() const;
-  void resize_buffer(size_t read_byte_count, Instant now);
+  void resize_buffer(size_t read_byte_count, Backlog backlog, Instant now);
 
   FileDescriptor socket_;
   MirrorFormat format_;

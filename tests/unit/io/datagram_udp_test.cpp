@@ -43,12 +43,13 @@ std::vector<Bytes> receive_payloads(DatagramPort& port, size_t count) {
   return payloads;
 }
 
-TEST(ReceiveBufferSizer, GrowsToTheInputOfItsDurationAndNeverShrinks) {
+TEST(ReceiveBufferSizer, FitsAnOldBacklogToTheFastestInputOfItsDuration) {
   Instant now(100s);
-  size_t size = 1000;
-  ReceiveBufferSizer sizer(size, 10'000, now);
+  size_t size = 10'000;
+  ReceiveBufferSizer sizer(1000, size, now);
   const auto read_for_seconds = [&](size_t bytes_per_millisecond) {
-    for (int step = 0; step < 5000; ++step) size = sizer.record_read(bytes_per_millisecond, now += 1ms).value_or(size);
+    for (int step = 0; step < 5000; ++step)
+      size = sizer.record_read(bytes_per_millisecond, 400ms, now += 1ms).value_or(size);
     return size;
   };
   EXPECT_EQ(read_for_seconds(5), 1000);
@@ -57,17 +58,22 @@ TEST(ReceiveBufferSizer, GrowsToTheInputOfItsDurationAndNeverShrinks) {
   EXPECT_EQ(read_for_seconds(500), 10'000);
 }
 
-TEST(SocketQueue, EnlargesItsReceiveBufferUnderFastInput) {
+TEST(ReceiveBufferSizer, LimitsTheSizeFromAnOldBacklogUntilTheQueueIsEmpty) {
+  const Instant now(100s);
+  ReceiveBufferSizer sizer(1000, 10'000, now);
+  EXPECT_EQ(sizer.record_read(1, 300ms, now), std::nullopt);
+  EXPECT_EQ(sizer.record_read(1, 301ms, now), 1000);
+  EXPECT_EQ(sizer.record_read(1, 1ms, now), std::nullopt);
+  EXPECT_EQ(sizer.record_read(0, std::nullopt, now), 10'000);
+}
+
+TEST(SocketQueue, HasItsLargestReceiveBufferBeforeTheFirstRead) {
   constexpr size_t kSize = 16'384;
   const auto queue = bind_udp_socket({.local = kLoopback, .buffer_bytes = kSize, .buffer_bytes_max = 4 * kSize});
   const auto sender = open_udp_port({kLoopback});
   const Bytes payload(kSize / 2);
-  const Instant now = read_clock();  // Every read has this time, so a stall of the test changes nothing.
-  ReceiveBatch batch(0);
-  for (int count = 0; count < 100; ++count, batch.clear()) {
-    sender->send(std::array{ByteView(payload)}, queue->read_local_endpoint());
-    queue->read_packets(batch, now);
-  }
+  for (int count = 0; count < 6; ++count) sender->send(std::array{ByteView(payload)}, queue->read_local_endpoint());
+  EXPECT_EQ(queue->read_drop_count(), 0);
   EXPECT_EQ(queue->read_buffer_size(), 4 * kSize);
 }
 
