@@ -17,6 +17,11 @@ A flood at one port that repeats its flows takes about half of the datagrams in 
 **Cause:** From the code: `FlowAdmission::admit_later_fragments` ranks every datagram of a quiet service above `Rank::kRetry`, which running flows have.
 `add_fragment_demand` counts datagrams for each worker, whatever their size, so a few quiet services can spend the server's whole `fragment_packets_per_second`.
 
-**Fix:** A quiet service also gets under 40 later fragments per second. The case then delivered 560 of 560. A flood that stays below both rates at enough ports of one address still outranks running flows.
+**Fix:** A quiet service also gets under 40 later fragments per second. The case then delivered 560 of 560.
 
-**Test:** `FloodOfLargeDatagrams.AtManyServicesLeavesARunningFlow`.
+A flood that stayed below both rates at 250 ports of one address still outranked running flows: a unit test delivered 23 of 161 datagrams. So the fragments that pass only
+because their service is quiet now share a quarter of the server's limit. Beyond it they have their own rank. The unit test delivers all 161.
+
+**Test:** `FloodOfLargeDatagrams.AtManyServicesLeavesARunningFlow` and `FloodOfSmallDatagrams.AtManyQuietServicesLeavesARunningFlow`.
+
+**Cost:** 128 KiB per filter. Under such a flood, a fragmented first attempt at another quiet port of the address competes with the flood, as it did before.

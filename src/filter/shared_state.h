@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/huge_array.h"
 #include "filter/admission/allowance_table.h"
@@ -127,6 +128,8 @@ struct SharedState {
   SourceGate source_gate{flow_hash};
   HugeArray<TokenBucket> rule_budgets{rules::kRuleCountMax};
   SiteLimitTable site_limits;
+  /// By server index. Bounds the later fragments that pass only because their service is quiet.
+  std::vector<TokenBucket> quiet_fragment_budgets = std::vector<TokenBucket>(16384);
   RateMeter rate_meter;
   FragmentBuffer fragment_buffer{address_index, flow_hash};
   /// The number of TCP challenges that an address has answered, less its SYNs that this filter has admitted since.

@@ -1,5 +1,6 @@
 #include "filter/admission/flow_admission.h"
 
+#include <numeric>
 #include <utility>
 
 #include "filter/admission/icmp_rank.h"
@@ -513,16 +514,19 @@ Reason FlowAdmission::admit_later_fragments(const Packet& packet, uint32_t count
   const bool may_borrow = first_reason == Reason::kFragment || first_reason == Reason::kProvisional ||
                           first_reason == Reason::kActiveFlow || first_reason == Reason::kExpectedReply;
   const BucketTime debt = may_borrow ? limit.get_debt() : limit.get_equal_share_debt();
-  const auto get_lead = [](Rank other) {
-    return 2 * (static_cast<int>(Rank::kOverAllowance) - static_cast<int>(other));
+  const auto get_debt_max = [](Rank other) {
+    const int lead = static_cast<int>(Rank::kOverAllowance) - static_cast<int>(other);
+    return SiteLimit::kBurstDebt + lead * (SiteLimit::kDebtMax - SiteLimit::kBurstDebt) / 5;
   };
-  int lead = get_lead(rank);
-  // A flood can earn Rank::kRetry, but cannot make its service quiet.
-  if (server_port != 0 && add_fragment_demand(packet, server, server_port, count) && rank != Rank::kOverAllowance) {
-    lead = std::max(lead, get_lead(Rank::kRetry) + 1);
-  }
-  if (debt > SiteLimit::kBurstDebt + lead * (SiteLimit::kDebtMax - SiteLimit::kBurstDebt) / 10) {
-    return Reason::kFragmentBudget;
+  const bool is_quiet = server_port != 0 && add_fragment_demand(packet, server, server_port, count);
+  if (debt > get_debt_max(rank)) {
+    // A flood can earn Rank::kRetry, so a quiet service goes before that rank. A flood can also spread over many quiet
+    // services, so together they get only a quarter of the limit that way.
+    const BucketTime quiet_debt_max = std::midpoint(get_debt_max(Rank::kRetry), get_debt_max(Rank::kKnownAddress));
+    if (!is_quiet || rank == Rank::kOverAllowance || debt > quiet_debt_max) return Reason::kFragmentBudget;
+    TokenBucket& budget = state_.quiet_fragment_budgets[server.index % state_.quiet_fragment_budgets.size()];
+    const BucketTime cost = compute_cost(limits.fragment_packets_per_second, uint64_t{4} * filters_in_use_, count);
+    if (!budget.try_take(now_, cost, kBucketSecond / 8)) return Reason::kFragmentBudget;
   }
   if (!charger_.try_charge_site(rank, count, count * packet.ip_length)) return Reason::kSiteBudget;
   limit.add_usage(count, 0);

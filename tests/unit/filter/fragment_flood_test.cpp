@@ -269,6 +269,23 @@ TEST(FloodOfLargeDatagrams, AtManyServicesLeavesARunningFlow) {
   EXPECT_EQ(site.count_complete_datagrams(running.source), 101);
 }
 
+TEST(FloodOfSmallDatagrams, AtManyQuietServicesLeavesARunningFlow) {
+  // Each of 250 services gets 8 datagrams with 4 later fragments per second.
+  std::string services;
+  for (int port = 4000; port <= 4500; port += 2) services += "'udp/" + std::to_string(port) + "',";
+  FragmentSite site(1, "[[protected]]\nprefix = '198.18.0.0/16'\nservices = [" + services + "]");
+  const PacketSpec running = make_udp(parse_address("98.0.0.1"), 5000, make_wide_server(0), 4500);
+  site.send_fragments(build_fragments(running, 0));
+  for (uint32_t number = 1; number <= 8000; ++number, site.advance_time(500us)) {
+    const PacketSpec flood =
+        make_udp(make_spoofed_address(number), 1024, make_wide_server(0), 4000 + 2 * (number % 250));
+    site.send_fragments(build_fragments(flood, number, 5, 64));
+    if (number % 50 == 0) site.send_fragments(build_fragments(running, number));
+  }
+  EXPECT_GT(site.counts[Reason::kFragmentBudget], 5000);
+  EXPECT_EQ(site.count_complete_datagrams(running.source), 161);
+}
+
 TEST(FloodOfLaterFragments, LeavesAnAllowedSourceWhoseFirstFragmentArrivesLast) {
   FragmentSite site(1, "[[rule]]\naction = 'allow'\nsource = '98.0.0.1'");
   site.nodes[0].test.context.overload_level = OverloadLevel::kModerate;
