@@ -53,9 +53,15 @@ class AddressMissCounters {
       }
       flooded_bits_[word_index] = bits;
     }
+    for (size_t word_index = 0; word_index < kWordCountPerKind; ++word_index) merge_kinds(word_index);
   }
 
   bool is_flooded(uint32_t index) const { return (flooded_bits_[index / 64] >> index % 64 & 1) != 0; }
+  /// Returns whether the address is flooded with any Kind, which saves finding that of a packet.
+  bool has_any_flood(uint32_t destination_digest) const {
+    const uint32_t index = get_index(destination_digest, Kind::kFirstPacket);
+    return (merged_bits_[index / 64] >> index % 64 & 1) != 0;
+  }
   void prefetch_count(uint32_t index) const { prefetch_memory(&counts_[index]); }
   /// Returns the new count.
   uint32_t add_miss(uint32_t index) {
@@ -65,21 +71,31 @@ class AddressMissCounters {
   }
   void cancel_misses(uint32_t index, uint32_t miss_count) {
     counts_[index] -= std::min<uint32_t>(counts_[index], miss_count);
-    if (counts_[index] < kFloodedCountMin) flooded_bits_[index / 64] &= ~(uint64_t{1} << index % 64);
+    if (counts_[index] >= kFloodedCountMin || !is_flooded(index)) return;
+    flooded_bits_[index / 64] &= ~(uint64_t{1} << index % 64);
+    merge_kinds(index / 64 % kWordCountPerKind);
   }
   void mark_flooded(uint32_t index) {
     counts_[index] = kCountMax;
     flooded_bits_[index / 64] |= uint64_t{1} << index % 64;
+    merged_bits_[index / 64 % kWordCountPerKind] |= uint64_t{1} << index % 64;
   }
 
  private:
   static constexpr int kHashBitCount = 18;
   static constexpr size_t kCounterCount = size_t{3} << kHashBitCount;
+  static constexpr size_t kWordCountPerKind = (size_t{1} << kHashBitCount) / 64;
   /// Above kQuietCountMax, so that a few joins do not keep an address flooded.
   static constexpr uint32_t kFloodedCountMin = 40;
 
+  void merge_kinds(size_t word_index) {
+    merged_bits_[word_index] = flooded_bits_[word_index] | flooded_bits_[kWordCountPerKind + word_index] |
+                               flooded_bits_[2 * kWordCountPerKind + word_index];
+  }
+
   std::vector<uint8_t> counts_ = std::vector<uint8_t>(kCounterCount);
   std::array<uint64_t, kCounterCount / 64> flooded_bits_{};
+  std::array<uint64_t, kWordCountPerKind> merged_bits_{};  ///< The union of the three kinds' `flooded_bits_`.
   int64_t epoch_ = 0;
 };
 

@@ -23,6 +23,13 @@ constexpr uint32_t kQuietAddressRate = 64'000;
 constexpr unsigned kLowPortCountShift = 3;
 static_assert(AddressMissCounters::kQuietCountMax << kLowPortCountShift <= AddressMissCounters::kCountMax);
 
+/// At OverloadLevel::kOverflowing, a worker counts at most 100,000 misses per second, or classifies 10,000. Misses at
+/// an address that is known to be flooded are free, so only a wide flood exceeds that.
+constexpr BucketTime kCountingCost = kBucketSecond / 100'000;
+constexpr BucketTime kClassificationCost = 9 * kCountingCost;
+/// Covers the misses that are counted again when the counts of flooded addresses have decayed.
+constexpr BucketTime kSelectionDebtMax = kBucketSecond / 4;
+
 constexpr size_t kPrefetchDistance = 32;
 
 // The lowest bits of a target's hash.
@@ -83,7 +90,13 @@ void LoadShedder::shed_misses(const BatchContext& context) {
   if (batch_.has_portless_packets)
     batch_.misses.move_if(portless, [this](size_t index) { return !batch_.has_ports(index); });
   if (is_sessions_only(context)) {
-    if (context.overload_level < OverloadLevel::kOverflowing) select_by_address();
+    const BucketTime now = to_bucket_time(context.now);
+    if (context.overload_level < OverloadLevel::kOverflowing) {
+      select_by_address();
+    } else if (selection_budget_.get_debt(now) <= kSelectionDebtMax) {
+      skip_flooded_addresses();
+      selection_budget_.take(now, select_by_address());
+    }
   } else {
     deny_reflected_misses(batch_, *context.rules, rule_counters_);
     select_by_service(context);
@@ -198,7 +211,18 @@ void LoadShedder::credit_address_hits() {
   }
 }
 
-[[gnu::noinline]] void LoadShedder::select_by_address() {
+[[gnu::noinline]] void LoadShedder::skip_flooded_addresses() {
+  // selection_budget_ keeps the branch predictable. Without it, each load would wait for the previous store's address.
+  uint16_t* kept_end = batch_.misses.get_end() - batch_.misses.size();
+#pragma GCC unroll 4
+  for (const uint16_t index : batch_.misses) {
+    if (!address_counters_.has_any_flood(batch_.get_destination_digest(index))) [[unlikely]]
+      *kept_end++ = index;
+  }
+  batch_.misses.set_end(kept_end);
+}
+
+[[gnu::noinline]] BucketTime LoadShedder::select_by_address() {
   credit_address_hits();
   // A wide flood just above the quiet rate, or one that has only now reached this level, has every packet counted. No
   // branch depends on those counts, so their cache misses overlap.
@@ -207,6 +231,7 @@ void LoadShedder::credit_address_hits() {
   misses.remove_if([&](size_t index) {
     return address_counters_.is_flooded(counter_indexes[index] = get_address_counter_index(index));
   });
+  const auto counted_miss_count = static_cast<BucketTime>(misses.size());
   for (const size_t index : misses) address_counters_.prefetch_count(counter_indexes[index]);
   PerPacket<uint8_t> counts;
   misses.remove_if([&](size_t index) {
@@ -218,6 +243,7 @@ void LoadShedder::credit_address_hits() {
   });
   misses.remove_if([&](size_t index) { return !quiet_address_selector_.select_packet(counts[index]); });
   for (const size_t index : misses) keep_packet(index);
+  return counted_miss_count * kCountingCost + static_cast<BucketTime>(misses.size()) * kClassificationCost;
 }
 
 void LoadShedder::credit_hit(const ServiceCounter& counter) {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "filter/counters.h"
+#include "filter/limits/token_bucket.h"
 #include "filter/overload/address_miss_counters.h"
 #include "filter/overload/allowed_packet_selector.h"
 #include "filter/overload/fair_selector.h"
@@ -45,8 +46,10 @@ class LoadShedder {
   void begin_batch(const BatchContext& context);
   /// Keeps the packets of quiet services, and a sample of the others. The rest are unselected_.
   void select_by_service(const BatchContext& context);
-  /// For the last level: keeps the packets of quiet addresses.
-  void select_by_address();
+  /// For OverloadLevel::kOverflowing: removes the misses at addresses with any kind of flood.
+  void skip_flooded_addresses();
+  /// For the last two levels: keeps the packets of quiet addresses. Returns the cost of that for selection_budget_.
+  BucketTime select_by_address();
   void credit_address_hits();
   void credit_hit(const ServiceCounter& counter);
   /// Keeps the later fragments from addresses with a session, and removes them from `portless`.
@@ -83,6 +86,7 @@ class LoadShedder {
   FairSelector flood_selector_{state_.flow_hash(3), MissCounters::kCountMax};
   FairSelector retry_selector_{state_.flow_hash(4), UINT32_MAX};
   FairSelector admitted_flow_selector_{state_.flow_hash(5), UINT32_MAX};
+  TokenBucket selection_budget_{};  ///< Bounds select_by_address at OverloadLevel::kOverflowing.
   uint64_t random_state_ = state_.flow_hash(7);
   size_t examined_count_ = 0;
   size_t examined_miss_count_ = 0;

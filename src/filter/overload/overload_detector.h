@@ -30,7 +30,7 @@ class OverloadDetector {
   static constexpr Duration kCriticalAge = std::chrono::milliseconds(16);
   static constexpr Duration kQuietServicesOnlyAge = std::chrono::milliseconds(28);
   static constexpr Duration kSessionsOnlyAge = std::chrono::milliseconds(40);
-  /// A half-full queue also reports this age. A backlog that has grown to it would overflow unless joins are shed too.
+  /// A half-full queue also reports this age. A backlog that has grown to it would overflow unless less is classified.
   static constexpr Duration kOverflowingAge = std::chrono::milliseconds(100);
   /// A lightly loaded worker that was descheduled has old packets too, but fewer than this.
   static constexpr uint64_t kBacklogPacketCountMin = 65'536;

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <functional>
 #include <set>
 
@@ -113,7 +115,7 @@ TEST(OverloadDetector, RaisesTheLevelWithTheAge) {
   EXPECT_EQ(detector.update_level(kStart, 5ms, 1), OverloadLevel::kModerate);
 }
 
-TEST(OverloadDetector, ShedsEveryJoinOnlyIfCheapPacketsLetTheBacklogGrowToTheOverflowingAge) {
+TEST(OverloadDetector, IsOverflowingOnlyIfCheapPacketsLetTheBacklogGrowToTheOverflowingAge) {
   const auto find_level = [](Duration initial_age, Duration final_age, Duration packet_time) {
     OverloadDetector detector;
     OverloadLevel level{};
@@ -586,12 +588,59 @@ TEST(LoadShedder, LastLevelAdmitsAJoinAtAnUnfloodedServer) {
   EXPECT_TRUE(test.is_forwarded(make_udp(kPlayer, 5000, parse_address("203.0.113.11"))));
 }
 
-TEST_F(OverloadTest, ClassifiesNoJoinWhileTheQueueOverflows) {
+TEST_F(OverloadTest, AdmitsJoinsAtUnfloodedServersWhileTheQueueOverflows) {
+  for (const uint32_t server_count : {10, 500}) {
+    const auto make_packet = [&](uint32_t number) {
+      return make_udp(make_spoofed_address(number), 1, make_carpet_server(number % server_count));
+    };
+    context.overload_level = OverloadLevel::kSessionsOnly;
+    send_flood(50ms, make_packet);
+    context.overload_level = OverloadLevel::kOverflowing;
+    // For one second, in which the flood's counts decay.
+    for (uint32_t number = 1000; number < 1250; ++number) {
+      send_flood(4ms, make_packet);
+      ASSERT_TRUE(is_forwarded(make_udp(kPlayer, server_count, make_carpet_server(number)))) << number;
+    }
+  }
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST_F(OverloadTest, AdmitsJoinsBesideAWideFloodWhileTheQueueOverflows) {
+  context.overload_level = OverloadLevel::kOverflowing;
+  int shed_count = 0;
+  for (uint16_t port = 5000; port < 5020; ++port) {
+    send_flood(2ms, make_carpet_packet);
+    shed_count += is_forwarded(make_udp(kPlayer, port, parse_address("203.0.113.11"))) ? 0 : 1;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shed_count, 0), "shed_count");
+}
+
+TEST(AddressMissCounters, HasAFloodUntilTheLastKindOfAnAddressIsQuiet) {
+  using Kind = AddressMissCounters::Kind;
+  AddressMissCounters counters;
+  counters.begin_batch(kStart);
+  for (const Kind kind : {Kind::kFirstPacket, Kind::kLaterTcpSegment, Kind::kLowSourcePort}) {
+    counters.mark_flooded(AddressMissCounters::get_index(1, kind));
+    counters.mark_flooded(AddressMissCounters::get_index(2, kind));
+    EXPECT_TRUE(counters.has_any_flood(1));
+    counters.cancel_misses(AddressMissCounters::get_index(1, kind), AddressMissCounters::kCountMax);
+    EXPECT_FALSE(counters.has_any_flood(1));
+  }
+  counters.cancel_misses(AddressMissCounters::get_index(2, Kind::kFirstPacket), AddressMissCounters::kCountMax);
+  counters.begin_batch(kStart + 500ms);
+  EXPECT_TRUE(counters.has_any_flood(2));
+  counters.begin_batch(kStart + 750ms);
+  EXPECT_FALSE(counters.has_any_flood(2));
+}
+
+TEST_F(OverloadTest, ClassifiesLittleOfAWideFloodWhileTheQueueOverflows) {
   context.overload_level = OverloadLevel::kOverflowing;
   add_session(make_udp(kPlayer, 5000));
   EXPECT_EQ(get_reason(make_udp(kPlayer, 5000)), Reason::kEstablished);
   EXPECT_TRUE(is_forwarded({.source = kPlayer, .destination = kServer, .fragment_offset = 1480}));
-  EXPECT_EQ(send_flood(5ms, make_carpet_packet)[Reason::kOverload], 10'000);
+  send_flood(5ms, make_carpet_packet);  // Spends the burst.
+  // 10,000 packets per second, and one batch.
+  EXPECT_GE(send_flood(200ms, make_carpet_packet)[Reason::kOverload], 400'000 - 2000 - 250);
 }
 
 TEST_F(OverloadTest, LastLevelAdmitsTheJoinsOfAPopularServer) {
