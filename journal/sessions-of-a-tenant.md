@@ -11,11 +11,11 @@ timeouts, and the tick minus a wall-clock age. A tester broke it in six ways, tw
 | Show only sessions of which a packet was sampled | Safe, but every idle player of every tenant would be missing on a busy site |
 | **Record the former flows in the rule set** | Chosen |
 
-**Design.** The node that receives an edit scans its table if the edit assigns a server. It first proves that it is current, because a paused or cut-off node would miss sessions. It sends a Bloom filter of the flows on its ports. The primary stores it as `Customer::former_flows`, so it is replicated,
+**Design.** An assignment first records a pending filter, which contains all flows. Once that is active, the node that received the edit scans its table. It first proves that it is current, because a paused or cut-off node would miss sessions. It sends a Bloom filter of the flows on its ports. The primary stores it as `Customer::former_flows`, so it is replicated,
 stored and backed up with the assignment. A session outside the filter started after the scan. It is shown if its value also proves a refresh after the second of the assignment, by the first rule. One inside is shown only if some node's `TrafficRecorder` has sampled a forwarded packet of it under
 this assignment (`ContinuedFlows`).
 
-Every gap fails towards hiding: an edit that arrives without a filter, because its node's set was outdated or it exceeds 2 million flows, records a filter of all flows. A false positive (under 0.1%), or a restart
+Every gap fails towards hiding: without the scan the pending filter stays, and beyond 2 million flows the scan records a filter of all flows. A false positive (under 0.1%), or a restart
 of the node that saw the packet, hides a session until its next sampled packet.
 
 **Costs.** One scan of the table for each edit that assigns a server, at the receiving node, so other edits do not wait; a node that is not `ready` answers 503. A scan of 25 million sessions takes 0.55 s, by the time of a listing. The filter takes 2 bytes per session that the ports had,
@@ -28,8 +28,7 @@ With a 30 s timeout, 50 of 50 active sessions that started during the request ap
 
 The rule also counts a tick as `kLocalTickDuration` (275 ms). With the nominal 250 ms, its threshold moves back by a tenth of the assignment's age, so it would stop hiding within about 10 s. With 275 ms, 0 of 340 sessions were listed after 25 s.
 
-**The second scan.** After the activation, the node scans again, and records the sessions that have started meanwhile as a further version, if there are any. That doubles the time of the scans.
-The first rule remains for the interval until that version is active, and for a node that fails before it. A failed scan is [retried, and then reported](bugs/failed-second-scan-was-only-logged.md).
+**Earlier designs.** The scan first preceded the edit, and missed the sessions that started in between. A second scan recorded those, but the tenant could see them until then, or for ever
+[if it failed](bugs/failed-second-scan-was-only-logged.md).
 
-**Not covered.** In those two cases, a session that starts between the scan and the activation is hidden by the first rule alone, with its gaps: it is shown if it starts after the second of the assignment, if it gets a new value without a packet,
-or once ticks have been late by about as long as it preceded the end of that second. After an increase of its timeout, a hidden session can need a second refresh. [Imports](bugs/import-after-an-assignment.md) and [added ports](bugs/added-port-hid-own-players.md) have records of their own.
+**Not covered.** A session whose handshake precedes the activation and whose insert follows the scan is hidden by the first rule alone, with its gaps. After an increase of its timeout, a hidden session can need a second refresh. [Imports](bugs/import-after-an-assignment.md) and [added ports](bugs/added-port-hid-own-players.md) have records of their own.

@@ -10,7 +10,7 @@
 At first that applied to any part without a listed prefix, and a model tester showed that a small rotating URL then stopped every refresh of a shrinking list.
 That minimum spares a URL with one changing address beside a list that varies a little. A size per URL in the rule set was rejected, because it needs a new format.
 
-**Not covered:** A URL that had about 20 prefixes or fewer, or a message that names a listed address.
+**Later:** [Recorded sizes](two-line-message-at-one-feed-url-needs-no-confirmation.md) replaced that rule. A message that names a listed address is not covered.
 
 **Test:** `test_a_bare_address_at_one_of_two_urls_needs_confirmation`.
 

@@ -11,6 +11,6 @@
 
 **Fix:** The time is part of the first line, so the header has two lines again. The earlier parser skips that line as a comment. The command sends `export_time` only to a node whose status declares a rule format with tenants.
 
-**Tests:** `test_import_sends_no_export_time_to_a_release_without_tenants`, `DatesAnExportWithoutATimeBeforeEveryAssignment`.
+**Tests:** `test_import_sends_no_export_time_to_a_release_without_tenants`, `ReturnsOnlyAStatedExportTime`.
 
 **Cost:** One status request per import. Earlier releases no longer see the file's format number, which is unchanged.

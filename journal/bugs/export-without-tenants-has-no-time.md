@@ -11,8 +11,8 @@
 
 **Fix:** Every export states its time. A file with `# start of sessions` and no time, as the command of f719d86 or 6a3d1eb writes it, counts as older than every assignment.
 
-**Tests:** `test_an_import_after_an_assignment_reveals_no_player_of_the_previous_tenant[None]`, `DatesAnExportWithoutATimeBeforeEveryAssignment`.
+**Tests:** `test_an_import_after_an_assignment_reveals_no_player_of_the_previous_tenant[None]`, `ReturnsOnlyAStatedExportTime`.
 
 **Cost:** Exports of equal tables differ in their first line.
 
-**Not covered:** A file with neither line is trusted, like a handwritten one. That includes exports of 1fad856, and direct replies of an earlier release's API.
+**Later:** [Every import without a time](import-by-command-of-f719d86-reveals-earlier-players.md) counts as that old.

@@ -11,8 +11,12 @@ With two trackers paused 4 to 12 ms after the activation, a pause of 4 s gave 20
 
 **Cost:** Such a request can take about 6 s longer.
 
-**Open:** After that 503, or a crash of the node, the sessions are still unrecorded, and a repeated request scans nothing. To fail towards hiding, the assignment would have to carry a mark that hides every unsampled session
-until a second version clears it. That changes the stored format, and adds a version to every assignment. It has not been tried.
+**Fix:** The assignment itself records a filter of all flows, marked as pending. The only scan follows the activation, and a second version replaces the pending filters with its result.
+The change log has the version of the server's last assignment, so that the primary ignores an older scan. A repeated request finds the pending filter and scans.
+
+**Tests:** `AssignmentHidesEveryFlowUntilALaterScanIsRecorded`, `ScanKeepsTheFlowsThatWereImportedWhileItWasPending` and `test_a_repeated_request_records_the_scan_that_an_assignment_lacks`.
+
+**Cost of that:** Two versions for every assignment, but one scan instead of two. After a 503 or a crash, the tenant sees only sampled sessions until an edit of that server.
 
 **Also open:** Before ad264c5e, a session that started during the request appeared after its next refresh. It now needs a sampled packet. A refresh cannot be told from a new value without a packet,
 as from a longer timeout class, so the earlier behaviour would reveal the previous tenant's players again.

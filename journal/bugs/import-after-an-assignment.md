@@ -5,7 +5,7 @@
 **Cause.** The sessions were not in the table at the scan, and an import gives them new values. The test of the assignment time does not hide them after an import that follows the reply.
 
 **Fix.** At a site with tenants, an export records its time. Before an import establishes sessions on a port that was assigned since then, it records them in the rule set
-(`Customer::later_assignments`), like those that the assignment's scan found. A file without the time, such as a handwritten one, is trusted as before.
+(`Customer::later_assignments`), like those that the assignment's scan found. A file without the time, such as a handwritten one, was trusted until [a later fix](import-by-command-of-f719d86-reveals-earlier-players.md).
 
 **Rejected.** Hiding every imported session would hide each tenant's own idle players after every restore.
 

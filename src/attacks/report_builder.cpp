@@ -110,6 +110,21 @@ bool has_other_owner(const rules::RuleSet& rules, const SampleGroup& group, cons
   });
 }
 
+/// Returns true if the tenant of `owner` has got the port of a sample of `group` since `earlier_rules`. A rule set
+/// between those and `rules` may then have given it to another tenant.
+bool has_reassigned_port(const rules::RuleSet& earlier_rules, const rules::RuleSet& rules, const SampleGroup& group,
+                         const ServerOwner& owner) {
+  const rules::Customer* earlier = find_customer(earlier_rules.get_spec(), owner.server_name);
+  const rules::Customer* current = find_customer(rules.get_spec(), owner.server_name);
+  if (owner.tenant.empty() || earlier == nullptr || current == nullptr) return false;
+  return std::ranges::any_of(group.samples, [&](const auto& entry) {
+    const PacketSample& sample = *entry.first;
+    const SessionKey key{sample.source, sample.destination, sample.source_port, sample.destination_port,
+                         Transport{sample.protocol}};
+    return get_assignment_time(*earlier, key) != get_assignment_time(*current, key);
+  });
+}
+
 class TrafficSummarizer {
  public:
   explicit TrafficSummarizer(const rules::RuleSet& rules) {
@@ -194,7 +209,10 @@ TrafficReport build_traffic_report(std::span<const SampleWindow> windows, const 
   for (const auto* entry : select_largest(services, TrafficReport::kTargetCountMax, &SampleGroup::priority)) {
     const auto& [key, group] = *entry;
     const ServerOwner owner = find_server_owner(rules.get_spec(), key);
-    if (earlier_rules != nullptr && earlier_rules != &rules && has_other_owner(*earlier_rules, group, owner)) continue;
+    if (earlier_rules != nullptr && earlier_rules != &rules &&
+        (has_other_owner(*earlier_rules, group, owner) || has_reassigned_port(*earlier_rules, rules, group, owner))) {
+      continue;
+    }
     report.services[format_service_key(key)] = {prefix_namer.find_name(key.address), owner.server_name,
                                                 summarizer.summarize_group(group), owner.tenant};
   }

@@ -25,6 +25,7 @@ from .tenant_markers import (
 from .tenant_record import CUSTOMER_SERVERS, MARKED_SERVERS, MARKER_COUNT, Edit, Server, TenantRecord, Token
 
 FIRST_REASSIGNED_PORT = 20000
+LATE_EXPORT_LINE = "# seawall sessions exported 2100-01-01T00:00:00Z\n"
 # Shorter than most pauses, so that a paused node later reads a request that has been repeated elsewhere.
 REQUEST_TIMEOUT = 3
 # A tenant's token may make 60 changes per minute.
@@ -118,7 +119,8 @@ class TenantWriters:
     def create_tenants(self) -> None:
         """Adds the servers, the tenants' tokens and the markers' sessions, and makes each edit 0."""
         path = self.cluster.directory / "markers.csv"
-        path.write_text(HEADER.decode() + "".join(format_marker_rows()))
+        # A tenant sees imported sessions only if they were exported after its assignment.
+        path.write_text(f"{LATE_EXPORT_LINE}{HEADER.decode()}{''.join(format_marker_rows())}")
         servers = [{"name": server.get_name(), **describe_server(server)} for server in MARKED_SERVERS]
         if not (
             self.send_change("POST", "/v1/servers", json.dumps({"put": [*servers, source_limits.SERVER_ENTRY]}))

@@ -66,26 +66,32 @@ def test_a_small_rotating_url_stops_no_update_of_a_shrinking_list(cluster, feed)
     assert get_feed_state(cluster)["prefix_count"] == 72
 
 
-def test_a_bare_address_at_one_of_two_urls_needs_confirmation(cluster, feed):
+@pytest.mark.parametrize("message", ["203.0.113.9\n", "203.0.113.9\n203.0.113.9\n", "203.0.113.9\n2001:db8:7::9\n"])
+def test_a_bare_address_at_one_of_two_urls_needs_confirmation(cluster, feed, message):
+    expected_count = 400 + len(set(message.split()))
     with run_feed_server() as other_feed:
         other_feed.body = format_hosts(400).replace("198.18.", "198.19.")
         push_feed(cluster, f'url = ["{feed.url}", "{other_feed.url}"]')
-        feed.body = "203.0.113.9\n"
-        assert "from 500 to 401" in cluster.run("rules", "update-list", "feed", expected_exit_code=1).stderr
+        feed.body = message
+        assert (
+            f"from 500 to {expected_count}" in cluster.run("rules", "update-list", "feed", expected_exit_code=1).stderr
+        )
         cluster.run("rules", "update-list", "feed", "--confirm")
-    assert get_feed_state(cluster)["prefix_count"] == 401
+    assert get_feed_state(cluster)["prefix_count"] == expected_count
 
 
-def test_a_bare_address_at_a_url_with_few_prefixes_needs_confirmation(cluster, feed, request):
+def test_a_bare_address_at_a_url_with_few_prefixes_needs_confirmation(cluster, feed):
     with run_feed_server() as other_feed:
         other_feed.body = format_hosts(15).replace("198.18.", "198.19.")
         push_feed(cluster, f'url = ["{feed.url}", "{other_feed.url}"]')
         assert get_feed_state(cluster)["prefix_count"] == 115
         other_feed.body = "203.0.113.9\n"
-        cluster.run("rules", "update-list", "feed", expected_exit_code=None)
-    prefix_count = get_feed_state(cluster)["prefix_count"]
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="no size is recorded per URL"))
-    assert prefix_count == 115
+        cluster.run("rules", "update-list", "feed", expected_exit_code=1)
+        assert get_feed_state(cluster)["prefix_count"] == 115
+        # The confirmed update records the new size, so a later change of that address passes.
+        cluster.run("rules", "update-list", "feed", "--confirm")
+        other_feed.body = "203.0.113.10\n"
+        cluster.run("rules", "update-list", "feed")
 
 
 def test_a_failed_empty_or_drastic_update_keeps_the_list_and_warns(cluster, feed):
@@ -115,15 +121,16 @@ def test_a_retry_follows_retry_after(cluster, feed):
     assert 7000 < get_feed_state(cluster)["next_update_seconds"] <= 7200
 
 
-def test_a_new_primary_follows_retry_after(cluster, feed, request):
+def test_a_new_primary_follows_retry_after(cluster, feed):
     push_feed(cluster, f'url = "{feed.url}"\nrefresh = "1s"')
     feed.headers, feed.status = {"Retry-After": "7200"}, 429
     wait_until(lambda: (get_feed_state(cluster).get("next_update_seconds") or 0) > 7000)
     feed.headers, feed.status = {}, 200  # A request of the next primary must not start another backoff.
     os.kill(next(node["pid"] for node in cluster.get_nodes().values() if node["is_primary"]), signal.SIGKILL)
     state = wait_until(lambda: "next_update_seconds" in (current := get_feed_state(cluster)) and current)
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="FeedBackoff is not replicated"))
     assert state["next_update_seconds"] > 7000
+    cluster.run("rules", "update-list", "feed")  # It ends the delay, although the list is unchanged.
+    assert "updated the list feed from 100 to 100" in cluster.run("rules", "history").stdout
 
 
 def test_a_silent_publisher_delays_no_other_update(cluster, feed):

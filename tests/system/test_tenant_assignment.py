@@ -13,7 +13,7 @@ import pytest
 from customer_site import CustomerSite, describe_server
 from local_cluster import LocalCluster, pause_process, wait_until
 from packets import encapsulate
-from probe_network import ACK, SERVER, SERVER_PORT, SYN, Network, build_tcp_packet
+from probe_network import ACK, CLIENT, SERVER, SERVER_PORT, SYN, Network, build_tcp_packet
 from test_sessions import HEADER
 
 SESSIONS_PATH = "servers/game/sessions"
@@ -34,6 +34,17 @@ def site(tmp_path: Path) -> Iterator[CustomerSite]:
 
 def describe_game_server(tenant: str) -> dict[str, Any]:
     return {"name": "game", "tenant": tenant, "addresses": [{"address": SERVER, "services": [f"tcp/{SERVER_PORT}"]}]}
+
+
+def import_player(site: CustomerSite, path: Path, first_line: str = "") -> None:
+    """An imported session has no packet that a node could sample."""
+    path.write_text(f"{first_line}{HEADER}tcp,203.0.113.9,1000,{SERVER},{SERVER_PORT},strong,long\n")
+    site.cluster.run("sessions", "import", path)
+    wait_until(lambda: list_clients(site))
+
+
+def format_export_line() -> str:
+    return time.strftime("# seawall sessions exported %Y-%m-%dT%H:%M:%SZ\n", time.gmtime())
 
 
 def list_clients(site: CustomerSite, token: str = "") -> set[str]:
@@ -96,11 +107,35 @@ def test_an_assignment_at_an_outdated_node_hides_no_later_session(site: Customer
             os.kill(pid, signal.SIGCONT)
         edit.result()
     site.cluster.wait_until_ready()
-    # An imported session has no packet that a node could sample.
-    (tmp_path / "sessions.csv").write_text(f"{HEADER}tcp,203.0.113.9,1000,{SERVER},{SERVER_PORT},strong,long\n")
-    site.cluster.run("sessions", "import", tmp_path / "sessions.csv")
-    wait_until(lambda: list_clients(site))
+    import_player(site, tmp_path / "sessions.csv", format_export_line())
     assert list_clients(site, site.create_token("red")) == {"203.0.113.9:1000"}
+
+
+def test_an_import_without_an_export_time_reveals_no_player(site: CustomerSite, tmp_path: Path) -> None:
+    """The command of commit f719d86 sends the same request for every file."""
+    import_player(site, tmp_path / "sessions.csv")
+    assert list_clients(site, site.create_token("red")) == set()
+
+
+def test_a_repeated_request_records_the_scan_that_an_assignment_lacks(site: CustomerSite, tmp_path: Path) -> None:
+    cluster = site.cluster
+    history = cluster.run_json("rules", "history")["versions"]
+    assert history[0]["summary"] == 'recorded earlier sessions of "game"'
+    # The assignment's own version is what a crash before the scan leaves.
+    (cluster.directory / "rules.toml").write_text(cluster.run("rules", "show", history[1]["version"]).stdout)
+    cluster.stop_nodes(*site.nodes)
+    cluster.restore()
+    site = CustomerSite(cluster)
+    cluster.start_nodes(*site.nodes)
+    cluster.wait_until_ready()
+    import_player(site, tmp_path / "sessions.csv", format_export_line())
+    token = site.create_token("red")
+    assert list_clients(site, token) == set()
+
+    site.put_servers(describe_game_server("red"))
+    with Network(cluster) as network:
+        network.establish_session(40000)
+    assert wait_until(lambda: list_clients(site, token)) == {f"{CLIENT}:40000"}
 
 
 @pytest.mark.parametrize("previous_tenant", ["red", None])

@@ -93,12 +93,14 @@ def test_replacing_one_of_two_addresses_of_a_customer_needs_confirmation(site: C
 
 
 def test_the_history_that_earlier_releases_read_has_no_set_of_format_4(site: CustomerSite) -> None:
+    def list_format4_names() -> list[str]:
+        paths = [path for path in directory.iterdir() if re.fullmatch(r"rules-.*-\d{20}", path.name)]
+        return [path.name for path in paths if b"SWRS\4\0\0\0" in path.read_bytes()]
+
     site.create_token("history")
-    version = site.fetch_json("status")["rule_version"]
     directory = site.cluster.directory / "data/filter-1"
-    wait_until(lambda: list(directory.glob(f"rules-*-{version:020}")))
-    paths = [path for path in directory.iterdir() if re.fullmatch(r"rules-(history|edit)-\d{20}", path.name)]
-    assert not [path.name for path in paths if b"SWRS\4\0\0\0" in path.read_bytes()]
+    names = wait_until(list_format4_names)
+    assert not [name for name in names if re.fullmatch(r"rules-(history|edit)-\d{20}", name)]
 
 
 def test_a_restarted_filter_counts_its_first_packets_for_their_server(site: CustomerSite) -> None:

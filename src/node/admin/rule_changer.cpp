@@ -49,19 +49,18 @@ std::function<bool()> make_disconnect_check(HttpResponse* response) {
   return [response] { return response->has_client_disconnected({}); };
 }
 
-/// Retries record_joined_flows, because `version` is active and a repeated request would scan nothing. Throws HttpError
-/// 503 if every attempt fails.
-void complete_assignment(AdminApi& api, const rules::ServerEdit& edit, uint64_t version, MemoryReservation& memory) {
+/// Retries record_former_flows, and returns its result. Throws HttpError 503 if every attempt fails.
+std::optional<uint64_t> complete_assignment(AdminApi& api, const rules::ServerEdit& edit, const std::string& author,
+                                            uint64_t version, MemoryReservation& memory) {
   constexpr int kAttemptCountMax = 3;
   for (int attempt_count = 1;; ++attempt_count) {
     try {
-      record_joined_flows(api, edit, memory);
-      return;
+      return record_former_flows(api, edit, author, version, memory);
     } catch (const std::exception& error) {
       if (attempt_count < kAttemptCountMax && !api.is_stopping()) continue;
       const std::string message = fmt::format(
-          "version {} is active, but its tenants may see sessions that started during the request; to hide those, "
-          "clear the servers' tenants and assign them again. The second scan failed: {}",
+          "version {} is active, but the tenants of its servers may see only sampled sessions until the request is "
+          "repeated, because the scan of the sessions failed: {}",
           version, error.what());
       spdlog::warn("{}", message);
       throw HttpError(kHttpUnavailable, message);
@@ -75,8 +74,11 @@ ChangeResult RuleChanger::submit_request(ChangeRequest request, bool may_be_repe
                                          HttpResponse* response) {
   const replication::Status status = get_status();
   if (status.running_rule_version == 0) return push_first_rules(request, status, response);
-  if (const uint32_t format = status.primary_wire_version.value_or(rules::kRuleFormatVersion);
-      format < rules::kRuleFormatVersion && !rules::is_readable_by_previous_release(request.operation)) {
+  const uint32_t format = status.primary_wire_version.value_or(rules::kRuleFormatVersion);
+  // An earlier primary refuses this field. Without it, only the check of the feed's next update is stricter.
+  if (auto* push = std::get_if<rules::Push>(&request.operation); push != nullptr && format < rules::kRuleFormatVersion)
+    push->part_sizes_by_feed.clear();
+  if (format < rules::kRuleFormatVersion && !rules::is_readable_by_previous_release(request.operation)) {
     throw HttpError(kHttpConflict,
                     fmt::format("the primary runs {}, which cannot apply this change; finish the upgrade first",
                                 rules::get_release_name(format)));
@@ -91,8 +93,8 @@ ChangeResult RuleChanger::submit_request(ChangeRequest request, bool may_be_repe
       // Only the primary knows whether it has accepted an earlier copy.
       if (!may_be_repeated) refuse_hazards(request.session_check);
     }
-    auto* const edit = std::get_if<rules::ServerEdit>(&request.operation);
-    if (edit != nullptr) record_former_flows(api_, *edit);
+    const auto* edit = std::get_if<rules::ServerEdit>(&request.operation);
+    const bool is_assignment = edit != nullptr && prepare_assignment(api_, *edit);
     request.known_version = load_rule_version(api_).id.version;
     // The primary may be this node, whose editor then needs as much memory as the check did.
     if (std::holds_alternative<rules::Push>(request.operation))
@@ -101,9 +103,12 @@ ChangeResult RuleChanger::submit_request(ChangeRequest request, bool may_be_repe
     ChangeResult result = send_to_primary(request, response);
     if (result.status == ChangeStatus::kCheckOutdated && read_clock() < deadline - kRecheckTimeMin) continue;
     require_change_success(result);
-    if (edit == nullptr || edit->former_flows.empty()) return result;
-    complete_assignment(api_, *edit, result.version, memory);
-    wait_until_new_sessions_are_visible(api_);
+    if (edit == nullptr) return result;
+    const std::optional<uint64_t> scanned_version =
+        complete_assignment(api_, *edit, request.author, result.version, memory);
+    // A client may state the version of the reply as the expected one of its next change.
+    if (scanned_version == result.version + 1) ++result.version;
+    if (is_assignment || scanned_version) wait_until_new_sessions_are_visible(api_);
     return result;
   }
 }

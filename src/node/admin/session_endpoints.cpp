@@ -183,13 +183,13 @@ void import_sessions(AdminApi& api, const HttpRequest& request, HttpResponse& re
   });
   for (SessionEntry& entry : entries) rules::raise_timeout_class(*rule_set, entry);
   const size_t submitted_count = entries.size();
+  // Without a time, the sessions count as older than every assignment.
   const int64_t export_time = request.get_integer("export_time", 0);
-  // A site without customers does not wait until its rule set is confirmed. The set may be outdated, so it is tested
-  // again once the sessions have arrived.
-  std::vector<SessionEntry> unrecorded_entries = export_time == 0 ? std::vector<SessionEntry>() : entries;
-  const auto record_flows = [&] {
-    if (!unrecorded_entries.empty() && !api.get_context().get_rules()->get_spec().customers.empty())
-      record_imported_flows(api, std::exchange(unrecorded_entries, {}), export_time, *request.memory);
+  // A site without customers does not wait until its rule set is confirmed. The set may be outdated, and an assignment
+  // may scan before the sessions have arrived, so it is tested again afterwards.
+  const auto record_flows = [&, submitted_entries = entries] {
+    if (!submitted_entries.empty() && !api.get_context().get_rules()->get_spec().customers.empty())
+      record_imported_flows(api, submitted_entries, export_time, *request.memory);
   };
   record_flows();
   refresh_entries(api, entries);

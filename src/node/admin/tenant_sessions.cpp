@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <map>
+#include <set>
 #include <thread>
 
 #include "io/clock.h"
@@ -30,10 +31,57 @@ std::vector<rules::Server> list_assigned_servers(const rules::Spec& spec, const 
   }
 }
 
-bool is_flow_of(const rules::Spec& spec, const rules::Customer& customer, const SessionKey& key) {
-  return std::ranges::any_of(find_servers(spec, key.server), [&](const rules::Server& server) {
-    return server.name == customer.server_name && SelectedServer{.entries = {&server}}.has_flow(key);
+/// Returns all entries of the added servers of `edit` whose scan is pending.
+std::vector<rules::Server> list_unscanned_servers(const rules::Spec& spec, const rules::ServerEdit& edit) {
+  std::set<std::string_view> names;
+  for (const rules::Server& server : edit.added_servers) {
+    // An added server may omit its name, and keep that of the listed one.
+    for (const rules::Server& listed : find_servers(spec, server.address)) {
+      const rules::Customer* customer = find_customer(spec, listed.name);
+      if ((server.name.empty() || server.name == listed.name) && customer != nullptr && has_pending_scan(*customer))
+        names.insert(listed.name);
+    }
+  }
+  std::vector<rules::Server> servers;
+  if (names.empty()) return servers;
+  std::ranges::copy_if(spec.servers, std::back_inserter(servers),
+                       [&](const rules::Server& server) { return names.contains(server.name); });
+  return servers;
+}
+
+/// Returns, by name, a flow filter of the sessions on the ports of `servers`.
+std::map<std::string, Bytes> scan_flows(AdminApi& api, const std::vector<rules::Server>& servers) {
+  std::multimap<Address, SelectedServer> servers_by_address;
+  std::map<std::string, std::vector<uint64_t>> hashes_by_name;
+  std::map<std::string, Bytes> filters_by_name;
+  for (const rules::Server& server : servers) {
+    servers_by_address.emplace(server.address, SelectedServer{.name = server.name, .entries = {&server}});
+    hashes_by_name[server.name];
+    filters_by_name[server.name] = rules::make_full_flow_filter();
+  }
+  size_t flow_count = 0;
+  const SessionSelector selector{.server = {servers_by_address.begin()->first, servers_by_address.rbegin()->first}};
+  scan_sessions(api, selector, [&](std::span<const SessionEntry> entries, double /*fraction*/) {
+    for (const SessionEntry& entry : entries) {
+      for (auto [item, end] = servers_by_address.equal_range(entry.key.server); item != end; ++item) {
+        if (!item->second.has_flow(entry.key)) continue;
+        if (++flow_count > kFlowCountMax) {
+          hashes_by_name.erase(item->second.name);
+        } else {
+          hashes_by_name[item->second.name].push_back(rules::hash_flow(entry.key));
+        }
+      }
+    }
   });
+  for (const auto& [name, hashes] : hashes_by_name) filters_by_name[name] = rules::make_flow_filter(hashes);
+  return filters_by_name;
+}
+
+/// Returns the newest version once `edit` is active.
+uint64_t submit_flows(AdminApi& api, rules::ServerEdit edit, const std::string& author, MemoryReservation& memory) {
+  rules::ChangeRequest request{
+      .id = rules::draw_request_id(), .author = author, .is_confirmed = true, .operation = std::move(edit)};
+  return RuleChanger(api).submit_request(std::move(request), /*may_be_repeated=*/false, memory, nullptr).version;
 }
 
 /// Returns a test of whether the primary has established or refreshed a session after `time`, in seconds since 1970.
@@ -51,36 +99,26 @@ std::function<bool(const SessionEntry&)> make_activity_test(WorkerContext& conte
 
 }  // namespace
 
-void record_former_flows(AdminApi& api, rules::ServerEdit& edit) {
-  edit.former_flows.clear();
-  // This node's set may be outdated, so it cannot prove that a stated tenant is unchanged.
-  const bool states_tenant = std::ranges::any_of(edit.tenants, [](const auto& item) { return !item.second.empty(); });
-  if (!states_tenant && list_assigned_servers(api.get_context().get_rules()->get_spec(), edit).empty()) return;
-  // The table then has every session that was established before the call, also after a pause or a partition.
+bool prepare_assignment(AdminApi& api, const rules::ServerEdit& edit) {
+  if (list_assigned_servers(api.get_context().get_rules()->get_spec(), edit).empty()) return false;
   wait_for_current_rules(api, /*ignores_pending_set=*/true);
-  const std::vector<rules::Server> servers = list_assigned_servers(api.get_context().get_rules()->get_spec(), edit);
-  if (servers.empty()) return;
-  std::multimap<Address, SelectedServer> servers_by_address;
-  std::map<std::string, std::vector<uint64_t>> hashes_by_name;
-  for (const rules::Server& server : servers) {
-    servers_by_address.emplace(server.address, SelectedServer{.name = server.name, .entries = {&server}});
-    hashes_by_name[server.name];
-  }
-  size_t flow_count = 0;
-  const SessionSelector selector{.server = {servers_by_address.begin()->first, servers_by_address.rbegin()->first}};
-  scan_sessions(api, selector, [&](std::span<const SessionEntry> entries, double /*fraction*/) {
-    for (const SessionEntry& entry : entries) {
-      for (auto [item, end] = servers_by_address.equal_range(entry.key.server); item != end; ++item) {
-        if (!item->second.has_flow(entry.key)) continue;
-        if (++flow_count > kFlowCountMax) {
-          hashes_by_name.erase(item->second.name);
-        } else {
-          hashes_by_name[item->second.name].push_back(rules::hash_flow(entry.key));
-        }
-      }
-    }
-  });
-  for (const auto& [name, hashes] : hashes_by_name) edit.former_flows[name] = rules::make_flow_filter(hashes);
+  return true;
+}
+
+std::optional<uint64_t> record_former_flows(AdminApi& api, const rules::ServerEdit& edit, const std::string& author,
+                                            uint64_t version, MemoryReservation& memory) {
+  auto rule_set = api.get_context().get_rules();
+  if (edit.added_servers.empty() || (rule_set->get_spec().customers.empty() && edit.tenants.empty())) return {};
+  if (rule_set->get_spec().version >= version && list_unscanned_servers(rule_set->get_spec(), edit).empty()) return {};
+  wait_for_current_rules(api, /*ignores_pending_set=*/true);
+  rule_set = api.get_context().get_rules();
+  const uint64_t scan_version = rule_set->get_spec().version;
+  const std::vector<rules::Server> servers = list_unscanned_servers(rule_set->get_spec(), edit);
+  rule_set.reset();  // The next activation frees it.
+  if (servers.empty()) return {};
+  // The table then has every session that was established before `scan_version`, also after a pause or a partition.
+  wait_for_current_rules(api, /*ignores_pending_set=*/true);
+  return submit_flows(api, {.former_flows = scan_flows(api, servers), .scan_version = scan_version}, author, memory);
 }
 
 void record_imported_flows(AdminApi& api, std::span<const SessionEntry> entries, int64_t export_time,
@@ -93,47 +131,13 @@ void record_imported_flows(AdminApi& api, std::span<const SessionEntry> entries,
       const rules::Customer* customer = find_customer(rule_set->get_spec(), server.name);
       if (customer != nullptr && !customer->tenant.empty() &&
           get_assignment_time(*customer, entry.key) >= export_time &&
-          SelectedServer{.entries = {&server}}.has_flow(entry.key) && !is_former_flow(*customer, entry.key)) {
+          SelectedServer{.entries = {&server}}.has_flow(entry.key) &&
+          (has_pending_scan(*customer) || !is_former_flow(*customer, entry.key))) {
         hashes_by_name[server.name].push_back(rules::hash_flow(entry.key));
       }
     }
   }
-  if (hashes_by_name.empty()) return;
-  rules::ServerEdit edit;
-  edit.imported_flows = std::move(hashes_by_name);
-  RuleChanger(api).submit_request(
-      {.id = rules::draw_request_id(), .author = "seawall", .is_confirmed = true, .operation = std::move(edit)},
-      /*may_be_repeated=*/false, memory, nullptr);
-}
-
-void record_joined_flows(AdminApi& api, const rules::ServerEdit& edit, MemoryReservation& memory) {
-  wait_for_current_rules(api, /*ignores_pending_set=*/true);
-  const auto rule_set = api.get_context().get_rules();
-  const rules::Spec& spec = rule_set->get_spec();
-  // For each server, the ports of its last assignment have this time.
-  std::multimap<Address, std::pair<const rules::Customer*, int64_t>> customers_by_address;
-  for (const rules::Server& server : spec.servers) {
-    const rules::Customer* customer =
-        edit.former_flows.contains(server.name) ? find_customer(spec, server.name) : nullptr;
-    if (customer == nullptr) continue;
-    int64_t time = customer->assignment_time;
-    for (const rules::LaterAssignment& later : customer->later_assignments) time = std::max(time, later.time);
-    customers_by_address.emplace(server.address, std::pair{customer, time});
-  }
-  if (customers_by_address.empty()) return;
-  std::vector<SessionEntry> joined;
-  const SessionSelector selector{.server = {customers_by_address.begin()->first, customers_by_address.rbegin()->first}};
-  scan_sessions(api, selector, [&](std::span<const SessionEntry> entries, double /*fraction*/) {
-    for (const SessionEntry& entry : entries) {
-      for (auto [item, end] = customers_by_address.equal_range(entry.key.server); item != end; ++item) {
-        const auto [customer, time] = item->second;
-        if (get_assignment_time(*customer, entry.key) == time && !is_former_flow(*customer, entry.key) &&
-            is_flow_of(spec, *customer, entry.key))
-          joined.push_back(entry);
-      }
-    }
-  });
-  if (!joined.empty()) record_imported_flows(api, joined, /*export_time=*/0, memory);
+  if (!hashes_by_name.empty()) submit_flows(api, {.imported_flows = std::move(hashes_by_name)}, "seawall", memory);
 }
 
 void wait_until_new_sessions_are_visible(AdminApi& api) {
@@ -151,7 +155,7 @@ std::function<bool(const SessionEntry&)> make_ownership_test(AdminApi& api, cons
     tests_by_time.emplace(later.time, make_activity_test(api.get_context(), later.time));
   return [&api, &customer, tests_by_time = std::move(tests_by_time),
           continued = std::optional<traffic::FlowHashes>()](const SessionEntry& entry) mutable {
-    // Until record_joined_flows, the filters lack the sessions that started between the scan and the assignment.
+    // The filters lack a session whose handshake preceded the assignment, and whose insert followed the scan.
     if (!is_former_flow(customer, entry.key)) return tests_by_time.at(get_assignment_time(customer, entry.key))(entry);
     if (!continued) continued = traffic::fetch_continued_flows(api, customer);
     return continued->contains(rules::hash_flow(entry.key));

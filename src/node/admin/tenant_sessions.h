@@ -3,24 +3,26 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "node/admin/admin_api.h"
 #include "rules/changes/server_edit.h"
 
 namespace seawall {
 
-/// Sets `edit.former_flows`. If the edit states a tenant or assigns a server, this waits until the node is current. It
-/// scans the session table for the assigned servers, and throws HttpError 503 if either fails.
-void record_former_flows(AdminApi& api, rules::ServerEdit& edit);
+/// Returns true if `edit` assigns a server in this node's set. It then throws HttpError 503 unless this node is
+/// current, because record_former_flows would fail.
+bool prepare_assignment(AdminApi& api, const rules::ServerEdit& edit);
+
+/// Call it once `edit` is active as `version`. Scans the sessions of those of its servers whose scan is pending,
+/// records them in the rule set, and returns the resulting version. Throws HttpError if the scan or the change fails.
+std::optional<uint64_t> record_former_flows(AdminApi& api, const rules::ServerEdit& edit, const std::string& author,
+                                            uint64_t version, MemoryReservation& memory);
 
 /// Records in the rule set those `entries` whose port its tenant got at or after `export_time`, in seconds since 1970.
 /// Throws HttpError if this node is not current, or the change fails.
 void record_imported_flows(AdminApi& api, std::span<const SessionEntry> entries, int64_t export_time,
                            MemoryReservation& memory);
-
-/// Call it once `edit` is active. Records in the rule set the sessions that have started on its assigned ports since
-/// record_former_flows. Throws HttpError if the scan or the change fails.
-void record_joined_flows(AdminApi& api, const rules::ServerEdit& edit, MemoryReservation& memory);
 
 /// Call it after an assignment, without a lock. It sleeps for up to 1.7 s, until a new session passes the test below.
 void wait_until_new_sessions_are_visible(AdminApi& api);

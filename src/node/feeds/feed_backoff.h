@@ -22,6 +22,9 @@ class FeedBackoff {
         std::max(permitted_time_, now + std::min<std::chrono::seconds>(reply.retry_after, kRetryAfterMax));
   }
 
+  /// Returns the end of the publishers' Retry-After.
+  Instant get_permitted_time() const { return permitted_time_; }
+
   /// Call it after a failed attempt. The delay doubles up to `refresh_interval`, which only Retry-After can exceed.
   Instant schedule_retry(std::chrono::seconds refresh_interval, Instant now) {
     const std::chrono::seconds delay = std::min(delay_, refresh_interval);

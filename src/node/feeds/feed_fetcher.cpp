@@ -32,24 +32,48 @@ std::vector<Prefix> download_prefixes(const std::string& url, const FetchOptions
   return rules::parse_prefix_list(normalize_text(body, "reply"), "reply");
 }
 
+struct FeedPart {
+  std::string name;
+  size_t prefix_count = 0;
+  bool has_listed_prefix = false;
+};
+
+/// find_feed_hazards sees only the union of `parts`, with `prefix_count` prefixes, in which the other parts hide a
+/// message that parses as a list. So this applies its rule for a replaced list to each part.
+void refuse_replaced_parts(const std::string& name, const rules::Feed& feed, const FetchOptions& options,
+                           const std::vector<FeedPart>& parts, size_t prefix_count) {
+  constexpr size_t kNegligibleLossCount = 20;
+  if (std::ranges::none_of(parts, &FeedPart::has_listed_prefix)) return;
+  const size_t listed_count = options.listed_prefixes.size();
+  // Without recorded sizes, any replaced part may have had all prefixes that the list loses.
+  const size_t loss_count = listed_count > prefix_count + kNegligibleLossCount ? listed_count - prefix_count : 0;
+  for (size_t index = 0; index < parts.size(); ++index) {
+    const FeedPart& part = parts[index];
+    const size_t old_count = options.listed_part_sizes.size() == parts.size() ? options.listed_part_sizes[index]
+                                                                              : part.prefix_count + loss_count;
+    if (part.has_listed_prefix || 100 * part.prefix_count >= (100 - feed.max_change_percent) * old_count) continue;
+    throw Error(
+        "{} of the list {} shrinks and has none of its prefixes, and the list would change from {} to {}; check that "
+        "source, or confirm the update",
+        part.name, name, listed_count, prefix_count);
+  }
+}
+
 }  // namespace
 
-std::vector<Prefix> fetch_feed(const std::string& name, const rules::Feed& feed, const FetchOptions& options) {
+FetchedFeed fetch_feed(const std::string& name, const rules::Feed& feed, const FetchOptions& options) {
   const rules::FeedSource& source = feed.source;
   const std::vector<Prefix>& listed = options.listed_prefixes;
   const bool is_checked = !options.is_confirmed && feed.max_change_percent < 100;
   std::vector<Prefix> prefixes;
-  size_t kept_part_count = 0;
-  std::string replaced_part_name;
+  std::vector<FeedPart> parts;
   const auto add_part = [&](const std::string& part_name, const auto& list_prefixes) {
     try {
-      const std::vector<Prefix> part = list_prefixes();
+      std::vector<Prefix> part = list_prefixes();
+      rules::sort_unique(part);
       if (part.empty() && is_checked) throw Error("the result is empty");
-      if (std::ranges::any_of(part, [&](const Prefix& prefix) { return std::ranges::binary_search(listed, prefix); })) {
-        ++kept_part_count;
-      } else if (part.size() == 1) {
-        replaced_part_name = part_name;
-      }
+      const auto is_listed = [&](const Prefix& prefix) { return std::ranges::binary_search(listed, prefix); };
+      parts.push_back({part_name, part.size(), std::ranges::any_of(part, is_listed)});
       prefixes.insert(prefixes.end(), part.begin(), part.end());
     } catch (const HttpError&) {
       throw;  // From `reserve_memory`.
@@ -70,16 +94,10 @@ std::vector<Prefix> fetch_feed(const std::string& name, const rules::Feed& feed,
     add_part("the asns", [&] { return list_asn_networks(get_path(kDefaultAsnDatabase), source.asns); });
   if (prefixes.empty()) throw Error("cannot fetch the list {}: the result is empty", name);
   rules::sort_unique(prefixes);
-  // find_feed_hazards sees only the union, in which the other parts hide a message that parses as a list.
-  constexpr size_t kNegligibleLossCount = 20;
-  if (is_checked && kept_part_count > 0 && !replaced_part_name.empty() &&
-      prefixes.size() + kNegligibleLossCount < listed.size()) {
-    throw Error(
-        "{} of the list {} has none of its prefixes, and the list would shrink from {} to {}; check that source, "
-        "or confirm the update",
-        replaced_part_name, name, listed.size(), prefixes.size());
-  }
-  return prefixes;
+  if (is_checked) refuse_replaced_parts(name, feed, options, parts, prefixes.size());
+  FetchedFeed fetched{std::move(prefixes)};
+  if (parts.size() > 1) std::ranges::transform(parts, std::back_inserter(fetched.part_sizes), &FeedPart::prefix_count);
+  return fetched;
 }
 
 void fetch_new_feeds(const rules::Spec* active, rules::Push& push, bool is_confirmed,
@@ -92,7 +110,9 @@ void fetch_new_feeds(const rules::Spec* active, rules::Push& push, bool is_confi
       feed.source = active->feeds.at(name).source;  // The order of its URLs is no change.
       if (!push.is_rollback) prefixes.clear();      // The primary keeps its own, or refuses the push if it has none.
     } else if (prefixes.empty() || (active != nullptr && !push.is_rollback)) {
-      prefixes = fetch_feed(name, feed, {.is_confirmed = is_confirmed, .reserve_memory = reserve_memory});
+      FetchedFeed fetched = fetch_feed(name, feed, {.is_confirmed = is_confirmed, .reserve_memory = reserve_memory});
+      prefixes = std::move(fetched.prefixes);
+      if (!fetched.part_sizes.empty()) push.part_sizes_by_feed[name] = std::move(fetched.part_sizes);
     }
   }
   push.encoded_spec = rules::encode(spec);

@@ -1,10 +1,12 @@
 #include "node/feeds/feed_updater.h"
 
+#include <ctime>
 #include <nlohmann/json.hpp>
 
 #include "io/http/memory_budget.h"
 #include "io/thread/periodic_thread.h"
 #include "io/thread/thread_heap.h"
+#include "node/admin/rule_history.h"
 #include "node/admin/rules_endpoints.h"
 #include "node/feeds/feed_fetcher.h"
 #include "rules/changes/feed_changes.h"
@@ -24,6 +26,19 @@ constexpr auto kTakeoverDelay = 60s;
 
 Instant get_due_time(const rules::Feed& feed, std::chrono::seconds delay_max = std::chrono::seconds::max()) {
   return read_clock() + std::min(std::chrono::seconds(feed.refresh_seconds), delay_max);
+}
+
+rules::ChangeLog load_change_log(AdminApi& api) {
+  const replication::RuleSet stored = load_rule_version(api);
+  return rules::decode_change_log(stored.change_log ? ByteView(*stored.change_log) : ByteView(), stored.id.version);
+}
+
+/// Returns the remaining time of the Retry-After that `log` has recorded, or zero.
+std::chrono::seconds get_retry_delay(const rules::ChangeLog& log, const std::string& name, const rules::Feed& feed) {
+  const auto time =
+      static_cast<int64_t>(log.find_annotation(rules::make_feed_retry_key(name, feed.source)).value_or(0));
+  return std::clamp<std::chrono::seconds>(std::chrono::seconds(time - std::time(nullptr)), 0s,
+                                          FeedBackoff::kRetryAfterMax);
 }
 
 }  // namespace
@@ -57,7 +72,10 @@ void FeedUpdater::refresh_due_feed(const std::stop_token& stop_token) {
   try {
     update_feed(name, {.author = "seawall"}, memory, nullptr, stop_token);
   } catch (const std::exception& error) {
-    if (!stop_token.stop_requested()) record_attempt(name, error.what());
+    if (!stop_token.stop_requested()) {
+      replicate_retry_time(name, memory);
+      record_attempt(name, error.what());
+    }
   }
   release_thread_free_memory();
 }
@@ -72,6 +90,7 @@ std::string FeedUpdater::update_schedules() {
       is_primary = replica.get_status(now).primary == api_.get_context().get_node().id;
     });
   }
+  const rules::ChangeLog log = is_primary && !was_primary_ ? load_change_log(api_) : rules::ChangeLog{};
   const bool is_takeover = !std::exchange(was_primary_, is_primary);
   const std::lock_guard lock(mutex_);
   std::erase_if(schedules_, [&](const auto& entry) {
@@ -82,6 +101,10 @@ std::string FeedUpdater::update_schedules() {
     const Instant due_time = is_takeover ? get_due_time(feed, kTakeoverDelay) : get_due_time(feed);
     Schedule& schedule =
         schedules_.try_emplace(name, Schedule{feed, spec.lists.at(name).empty() ? Instant{} : due_time}).first->second;
+    if (const auto delay = get_retry_delay(log, name, feed); delay > 0s) {
+      schedule.due_time = std::max(schedule.due_time, read_clock() + delay);
+      schedule.error = "the publisher sent Retry-After to the previous primary";
+    }
     // New options may allow the update that has failed.
     if (std::exchange(schedule.feed, feed) != feed)
       schedule.due_time = schedule.error.empty() ? std::min(schedule.due_time, due_time) : Instant{};
@@ -108,13 +131,17 @@ rules::ChangeResult FeedUpdater::update_feed(const std::string& name, rules::Cha
   spec.reset();  // The next activation frees it.
   const Instant start_time = read_clock();
   const auto reserve_memory = [&] { memory.reserve_bytes(estimate_rule_set_bytes(api_) + kFetchBytesMax); };
-  update.prefixes = fetch_feed(name, feed,
-                               {.is_confirmed = request.is_confirmed,
-                                .listed_prefixes = std::move(listed_prefixes),
-                                .timeout = response != nullptr ? kCommandFetchTimeout : kRefreshFetchTimeout,
-                                .stop_token = stop_token,
-                                .reserve_memory = reserve_memory,
-                                .record_reply = std::bind_front(&FeedUpdater::record_reply, this, name)});
+  const rules::ChangeLog log = load_change_log(api_);
+  FetchedFeed fetched = fetch_feed(name, feed,
+                                   {.is_confirmed = request.is_confirmed,
+                                    .listed_prefixes = std::move(listed_prefixes),
+                                    .listed_part_sizes = rules::load_part_sizes(log, name, feed.source),
+                                    .timeout = response != nullptr ? kCommandFetchTimeout : kRefreshFetchTimeout,
+                                    .stop_token = stop_token,
+                                    .reserve_memory = reserve_memory,
+                                    .record_reply = std::bind_front(&FeedUpdater::record_reply, this, name)});
+  update.prefixes = std::move(fetched.prefixes);
+  update.part_sizes = std::move(fetched.part_sizes);
   spec = get_spec();
   rules::ChangeResult result{.version = spec->version};
   const auto list = spec->lists.find(name);
@@ -123,7 +150,7 @@ rules::ChangeResult FeedUpdater::update_feed(const std::string& name, rules::Cha
   const bool is_overtaken =
       response == nullptr && is_listed &&
       (has_later_success(name, start_time) || rules::hash_feed_prefixes(list->second) != update.expected_hash);
-  if (!is_overtaken && (!is_listed || list->second != update.prefixes)) {
+  if (!is_overtaken && (!is_listed || list->second != update.prefixes || get_retry_delay(log, name, feed) > 0s)) {
     spec.reset();
     request.id = rules::draw_request_id();
     request.operation = std::move(update);
@@ -143,6 +170,27 @@ void FeedUpdater::record_reply(const std::string& name, const HttpReply& reply) 
   const std::lock_guard lock(mutex_);
   if (const auto entry = schedules_.find(name); entry != schedules_.end()) {
     entry->second.backoff.record_reply(reply, read_clock());
+  }
+}
+
+void FeedUpdater::replicate_retry_time(const std::string& name, MemoryReservation& memory) {
+  rules::FeedUpdate update{.name = name};
+  {
+    const std::lock_guard lock(mutex_);
+    const auto entry = schedules_.find(name);
+    if (entry == schedules_.end()) return;
+    const Instant permitted_time = entry->second.backoff.get_permitted_time();
+    if (permitted_time <= get_due_time(entry->second.feed, kTakeoverDelay)) return;
+    update.source = entry->second.feed.source;
+    update.retry_time = static_cast<uint64_t>(
+        std::time(nullptr) + std::chrono::ceil<std::chrono::seconds>(permitted_time - read_clock()).count());
+  }
+  try {
+    changer_.submit_request(
+        {.id = rules::draw_request_id(), .author = "seawall", .is_confirmed = true, .operation = std::move(update)},
+        /*may_be_repeated=*/false, memory, nullptr);
+  } catch (const std::exception& error) {
+    spdlog::warn("another primary would ignore the Retry-After of the list {}: {}", name, error.what());
   }
 }
 

@@ -43,6 +43,8 @@ class FeedUpdater {
                                   HttpResponse* response, const std::stop_token& stop_token);
   bool has_later_success(const std::string& name, Instant time) const;
   void record_reply(const std::string& name, const HttpReply& reply);
+  /// Records in the rule set a Retry-After of the feed `name` that outlasts the delay of a new primary.
+  void replicate_retry_time(const std::string& name, MemoryReservation& memory);
   void record_attempt(const std::string& name, const std::string& error);
   void send_lists(const HttpRequest& request, HttpResponse& response);
   void handle_update(const HttpRequest& request, HttpResponse& response);

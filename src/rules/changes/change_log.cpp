@@ -64,22 +64,34 @@ size_t get_bitmap_size(const Spec& spec) {
   return (spec.servers.size() + spec.rules.size() + spec.modes.size() + 7) / 8;
 }
 
-Bytes encode_versions(const std::map<uint64_t, uint64_t>& versions) {
+/// Commit f719d86 refuses further fields, so the annotations are encoded among the restored versions, with this bit in
+/// their values. That commit looks up only the hashes of items, and restores only lower versions.
+constexpr uint64_t kAnnotationBit = uint64_t{1} << 63;
+
+Bytes encode_hashed_numbers(const ChangeLog& log) {
   Bytes encoded;
-  for (const auto& [key, version] : versions) {
+  const auto write_entry = [&](uint64_t key, uint64_t value) {
     ByteWriter(encoded).write(key);
-    ByteWriter(encoded).write(version);
-  }
+    ByteWriter(encoded).write(value);
+  };
+  for (const auto& [hash, version] : log.restored_versions_by_hash) write_entry(hash, version);
+  for (const auto& [key, value] : log.annotations) write_entry(static_cast<uint64_t>(key), value | kAnnotationBit);
   return encoded;
 }
 
-std::map<uint64_t, uint64_t> decode_versions(ByteView encoded) {
-  std::map<uint64_t, uint64_t> versions;
+void decode_hashed_numbers(ByteView encoded, ChangeLog& log) {
   for (ByteReader reader(encoded); reader.get_remaining_size() != 0;) {
     const auto key = reader.read<uint64_t>();
-    versions[key] = reader.read<uint64_t>();
+    if (const auto value = reader.read<uint64_t>(); (value & kAnnotationBit) != 0) {
+      log.annotations[AnnotationKey{key}] = value & ~kAnnotationBit;
+    } else {
+      log.restored_versions_by_hash[key] = value;
+    }
   }
-  return versions;
+}
+
+AnnotationKey make_annotation_key(const std::string& kind, const auto&... subject) {
+  return AnnotationKey{hash_fields(kind, subject...)};
 }
 
 /// Each has one bit or number per item, for the member of Origin with the same name.
@@ -108,7 +120,7 @@ ChangeLog decode_with_bitmaps(ByteView encoded, uint64_t version, OriginBitmaps&
   if (!decoder.is_at_end()) decoder(log.unrecorded_version, bitmaps.is_set_by_push);
   Bytes restored_versions;
   if (!decoder.is_at_end()) decoder(bitmaps.restored_version, restored_versions);
-  log.restored_versions_by_hash = decode_versions(restored_versions);
+  decode_hashed_numbers(restored_versions, log);
   if (int64_t restore_time = 0; !decoder.is_at_end()) decoder(restore_time);  // Only commit 6a3d1eb writes it.
   decoder.require_end();
   return log;
@@ -135,6 +147,11 @@ void ChangeLog::add_record(ChangeRecord record) {
   const auto oldest = std::ranges::find(records, group, get_record_group);
   complete_after_version = std::max(complete_after_version, oldest->version);
   records.erase(oldest);
+}
+
+std::optional<uint64_t> ChangeLog::find_annotation(AnnotationKey key) const {
+  const auto entry = annotations.find(key);
+  return entry == annotations.end() ? std::nullopt : std::optional(entry->second);
 }
 
 bool ChangeLog::has_policy_record() const {
@@ -344,6 +361,20 @@ uint64_t hash_server_name(const Server& server) {
   return server.name.empty() ? hash_identity(server) : hash_fields(server.name, server.address.is_ipv4());
 }
 
+AnnotationKey make_shared_address_key(const Address& address) { return make_annotation_key("shared address", address); }
+
+AnnotationKey make_assignment_version_key(const std::string& server_name) {
+  return make_annotation_key("assignment version", server_name);
+}
+
+AnnotationKey make_feed_part_key(const std::string& name, const FeedSource& source, size_t index) {
+  return make_annotation_key("feed part", name, source, index);
+}
+
+AnnotationKey make_feed_retry_key(const std::string& name, const FeedSource& source) {
+  return make_annotation_key("feed retry", name, source);
+}
+
 bool has_edit_records(const Spec& file) {
   bool has_edited_item = false;
   visit_origins(file, [&](size_t /*index*/, Origin origin) { has_edited_item |= origin.is_edit; });
@@ -376,7 +407,7 @@ Bytes encode_change_log(const ChangeLog& log, const Spec& spec) {
   });
   return encode_fields(kChangeLogFormatVersion, log, bitmaps.is_edit, log.has_unknown_origins, log.was_copy_pushed,
                        log.renames, log.added_hash_count, log.unrecorded_version, bitmaps.is_set_by_push,
-                       bitmaps.restored_version, encode_versions(log.restored_versions_by_hash));
+                       bitmaps.restored_version, encode_hashed_numbers(log));
 }
 
 ChangeLog decode_change_log(ByteView encoded, uint64_t version) {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -35,6 +36,9 @@ struct ChangeRecord {
   bool operator==(const ChangeRecord&) const = default;
 };
 
+/// The key of a number that the log stores for one subject, such as an address or a feed.
+enum class AnnotationKey : uint64_t {};
+
 struct ChangeLog {
   /// By ChangeKind, and then for customer rules and for tokens, so that frequent changes of one group displace no
   /// record of another.
@@ -64,6 +68,8 @@ struct ChangeLog {
   /// For a listed hash, a version that had its edit, which so has no precedence in a rollback to that version or a
   /// later one. An edit sets it for identities and names, and a rollback for the hashes that it restores.
   std::map<uint64_t, uint64_t> restored_versions_by_hash;
+  /// Numbers below 2^63 that the set's content cannot hold. A backup omits them, and an earlier primary may drop them.
+  std::map<AnnotationKey, uint64_t> annotations;
 
   void add_record(ChangeRecord record);
   /// `version` is that of the edit, or 0 to record none.
@@ -88,6 +94,7 @@ struct ChangeLog {
                       std::span<const ServerRename> transfers = {});
   /// Returns `hashes`, sorted, with all identities of each renamed server that has one among them.
   std::vector<uint64_t> expand_identities(std::vector<uint64_t> hashes) const;
+  std::optional<uint64_t> find_annotation(AnnotationKey key) const;
   bool has_policy_record() const;
   /// Returns the record of `version`, or null.
   const ChangeRecord* find_record(uint64_t version) const;
@@ -122,6 +129,15 @@ uint64_t hash_identity(const ServerMode& mode);
 uint64_t hash_server_name(const Server& server);
 /// Is recorded instead of that if a removal leaves the name at another address.
 inline uint64_t hash_partial_removal(const Server& server) { return ~hash_identity(server); }
+
+/// Is present if `address` belongs in Spec::once_shared_addresses, but the set had neither customers nor tokens.
+AnnotationKey make_shared_address_key(const Address& address);
+/// Of the version of the last assignment of `server_name`, until its scan is recorded.
+AnnotationKey make_assignment_version_key(const std::string& server_name);
+/// Of the number of prefixes that the part `index` of a feed had at its last update.
+AnnotationKey make_feed_part_key(const std::string& name, const FeedSource& source, size_t index);
+/// Of the end of a feed's Retry-After, in seconds since 1970.
+AnnotationKey make_feed_retry_key(const std::string& name, const FeedSource& source);
 
 /// Returns whether the `[edited]` table of `file` states anything.
 bool has_edit_records(const Spec& file);

@@ -72,13 +72,19 @@ static void visit_fields(auto& codec, Is<ChangeRequest> auto& request) {
     return are_used;
   };
   if (auto* update = std::get_if<FeedUpdate>(&request.operation)) {
-    if (has_added_fields(update->expected_hash.has_value())) codec(update->expected_hash);
+    const bool has_fetch_details = !update->part_sizes.empty() || update->retry_time != 0;
+    if (has_added_fields(update->expected_hash || has_fetch_details)) codec(update->expected_hash);
+    if (has_added_fields(has_fetch_details)) codec(update->part_sizes, update->retry_time);
+  } else if (auto* push = std::get_if<Push>(&request.operation)) {
+    if (has_added_fields(!push->part_sizes_by_feed.empty())) codec(push->part_sizes_by_feed);
   } else if (auto* edit = std::get_if<ServerEdit>(&request.operation)) {
     if (!has_added_fields(uses_added_fields(*edit))) return;
     codec(edit->replaced_names, edit->tenants, edit->expected_hash, edit->former_flows);
     for (auto& omitted : edit->omitted_settings)
       codec(omitted.services_without_profile, omitted.services_without_timeout);
-    if (has_added_fields(!edit->imported_flows.empty())) visit_flow_hashes(codec, edit->imported_flows);
+    if (!has_added_fields(!edit->imported_flows.empty() || edit->scan_version != 0)) return;
+    visit_flow_hashes(codec, edit->imported_flows);
+    if (has_added_fields(edit->scan_version != 0)) codec(edit->scan_version);
   }
 }
 static void visit_fields(auto& codec, Is<ChangeResult> auto& result) {

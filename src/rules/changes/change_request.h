@@ -20,6 +20,9 @@ enum class ServerChoice : uint8_t {
 inline constexpr std::array<EnumName<ServerChoice>, 3> kServerChoiceNames{
     {{"merge", ServerChoice::kMerge}, {"keep", ServerChoice::kKeep}, {"replace", ServerChoice::kReplace}}};
 
+/// The number of prefixes of each URL of a feed, and then of its countries and of its ASNs. Empty for a single part.
+using FeedPartSizes = std::vector<uint64_t>;
+
 struct Push {
   Bytes encoded_spec;
   ServerChoice server_choice = ServerChoice::kMerge;
@@ -33,6 +36,7 @@ struct Push {
   bool has_unknown_origins = false;
   /// Of any copy of `rules show`: the ChangeLog::unrecorded_version of its set, or 0 if it states none.
   uint64_t unrecorded_version = 0;
+  std::map<std::string, FeedPartSizes> part_sizes_by_feed;  ///< Of the feeds that were fetched for this push.
 };
 
 /// A `server` is an address or the unique name of a listed server. In a block, empty means all servers.
@@ -61,6 +65,9 @@ struct FeedUpdate {
   std::vector<Prefix> prefixes;
   /// Compare-and-swap: the result of hash_feed_prefixes for the list before the fetch began.
   std::optional<uint64_t> expected_hash;
+  FeedPartSizes part_sizes;
+  /// If it is not 0, the fetch has failed, and this only records the end of its Retry-After, in seconds since 1970.
+  uint64_t retry_time = 0;
 };
 
 /// A block of one port of a client.

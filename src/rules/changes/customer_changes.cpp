@@ -119,7 +119,7 @@ void record_imported_flows(Customer& record, std::span<const uint64_t> flow_hash
 }
 
 void add_once_shared_addresses(Spec& spec, const std::vector<Address>& sorted_addresses) {
-  if (sorted_addresses.empty() || (spec.customers.empty() && spec.tokens.empty())) return;
+  if (sorted_addresses.empty()) return;
   std::vector<Address> merged;
   std::ranges::set_union(spec.once_shared_addresses, sorted_addresses, std::back_inserter(merged));
   spec.once_shared_addresses = std::move(merged);
@@ -215,7 +215,6 @@ void CustomerPlan::apply_to(Spec& spec) const {
   std::ranges::inplace_merge(listed, listed.begin() + old_count, {}, &Customer::server_name);
   std::erase_if(listed,
                 [](const Customer& customer) { return customer.tenant.empty() && customer.encoded_rules.empty(); });
-  drop_unused_shared_addresses(spec);
 }
 
 CustomerPlan plan_customer_changes(const Spec& spec, const ServerEdit& edit, const ServerEditPlan& plan,
@@ -249,8 +248,7 @@ CustomerPlan plan_customer_changes(const Spec& spec, const ServerEdit& edit, con
     if (std::vector<ServerPorts> gained_ports = list_gained_ports(history); has_new_tenant || !gained_ports.empty()) {
       Bytes former_flows;
       if (!record.tenant.empty()) {
-        const auto flows = edit.former_flows.find(name);
-        former_flows = flows == edit.former_flows.end() ? make_full_flow_filter() : flows->second;
+        former_flows = make_pending_flow_filter();
         for (const Server* server : history.new_servers) result.assigned_servers.push_back(*server);
       }
       if (has_new_tenant || record.tenant.empty() || gained_ports == list_ports(history.new_servers) ||
@@ -277,6 +275,39 @@ CustomerPlan plan_customer_changes(const Spec& spec, const ServerEdit& edit, con
   cleared.append_note("Servers whose customer rules end, because their tenant changes", result.notes);
   overwritten.append_note("end the tenant and the customer rules of servers that get another name", result.hazards);
   return result;
+}
+
+bool has_pending_scan(const Customer& customer) {
+  const Bytes pending = make_pending_flow_filter();
+  return customer.former_flows == pending ||
+         std::ranges::count(customer.later_assignments, pending, &LaterAssignment::former_flows) != 0;
+}
+
+CustomerPlan plan_scan_completion(const Spec& spec, const ServerEdit& edit, const ChangeLog& log) {
+  const Bytes pending = make_pending_flow_filter();
+  CustomerPlan plan;
+  for (const auto& [name, flows] : edit.former_flows) {
+    const Customer* listed = find_customer(spec, name);
+    // The request of a later assignment makes its own scan, which covers all ports of the server.
+    if (listed == nullptr || !has_pending_scan(*listed) ||
+        log.find_annotation(make_assignment_version_key(name)).value_or(0) > edit.scan_version) {
+      continue;
+    }
+    Customer& record = plan.customers.emplace_back(*listed);
+    if (record.former_flows == pending) record.former_flows = flows;
+    for (LaterAssignment& later : record.later_assignments) {
+      if (later.former_flows == pending) later.former_flows = flows;
+    }
+  }
+  return plan;
+}
+
+void record_pending_scans(const CustomerPlan& plan, uint64_t version, ChangeLog& log) {
+  for (const Server& server : plan.assigned_servers)
+    log.annotations[make_assignment_version_key(server.name)] = version;
+  for (const Customer& customer : plan.customers) {
+    if (!has_pending_scan(customer)) log.annotations.erase(make_assignment_version_key(customer.server_name));
+  }
 }
 
 Customer make_customer_record(const Spec& spec, const SetCustomerRules& setting, int64_t now) {
@@ -341,8 +372,21 @@ void record_once_shared_addresses(Spec& spec, const ServerEditPlan& plan) {
   add_once_shared_addresses(spec, addresses);
 }
 
-void drop_unused_shared_addresses(Spec& spec) {
-  if (spec.customers.empty() && spec.tokens.empty()) spec.once_shared_addresses.clear();
+void load_once_shared_addresses(Spec& spec, const ChangeLog& log) {
+  std::vector<Address> addresses;
+  for (const Server& server : spec.servers) {
+    if ((addresses.empty() || addresses.back() != server.address) &&
+        log.find_annotation(make_shared_address_key(server.address))) {
+      addresses.push_back(server.address);
+    }
+  }
+  add_once_shared_addresses(spec, addresses);
+}
+
+void move_unused_shared_addresses(Spec& spec, ChangeLog& log) {
+  if (has_customers_or_tokens(spec)) return;
+  for (const Address& address : std::exchange(spec.once_shared_addresses, {}))
+    log.annotations[make_shared_address_key(address)] = 1;
 }
 
 void record_removed_neighbours(const Spec& current, Spec& merged) {

@@ -1,6 +1,7 @@
 /// How edits change tenants, customer rules and tokens, and how pushes leave them alone.
 #pragma once
 
+#include "rules/changes/change_log.h"
 #include "rules/changes/change_request.h"
 
 namespace seawall::rules {
@@ -23,6 +24,13 @@ struct CustomerPlan {
 CustomerPlan plan_customer_changes(const Spec& spec, const ServerEdit& edit, const ServerEditPlan& plan,
                                    uint64_t version, int64_t now);
 
+/// Returns true if an assignment of `customer` hides every flow, because no scan has been recorded for it.
+bool has_pending_scan(const Customer& customer);
+/// Returns the records in which `edit.former_flows` replace the pending flow filters.
+CustomerPlan plan_scan_completion(const Spec& spec, const ServerEdit& edit, const ChangeLog& log);
+/// Keeps in `log` the `version` of each assignment of `plan` while its scan is pending.
+void record_pending_scans(const CustomerPlan& plan, uint64_t version, ChangeLog& log);
+
 /// Returns the record that `setting` makes of its server's, without the rules that have expired at `now`. Its
 /// `rules_version` is still the old one. Throws an Error if the server is unknown or another tenant's.
 Customer make_customer_record(const Spec& spec, const SetCustomerRules& setting, int64_t now);
@@ -33,8 +41,11 @@ CustomerPlan plan_customer_expiry(const Spec& spec, uint64_t version, int64_t no
 void keep_customers(const Spec& current, Spec& file, std::vector<std::string>& notes);
 /// Adds the addresses that `plan` leaves with fewer than two servers to Spec::once_shared_addresses.
 void record_once_shared_addresses(Spec& spec, const ServerEditPlan& plan);
-/// Clears Spec::once_shared_addresses if `spec` has neither customers nor tokens.
-void drop_unused_shared_addresses(Spec& spec);
+/// Call it when `spec` gets its first customer or token. Adds the listed addresses that `log` has recorded as shared.
+void load_once_shared_addresses(Spec& spec, const ChangeLog& log);
+inline bool has_customers_or_tokens(const Spec& spec) { return !spec.customers.empty() || !spec.tokens.empty(); }
+/// Moves Spec::once_shared_addresses to `log` if `spec` has neither customers nor tokens.
+void move_unused_shared_addresses(Spec& spec, ChangeLog& log);
 /// Sets Customer::had_neighbours for each server that shares its address in `current`, and not in `merged`. Adds
 /// every such address to Spec::once_shared_addresses.
 void record_removed_neighbours(const Spec& current, Spec& merged);

@@ -56,6 +56,31 @@ void keep_feed_prefixes(const Spec& current, Spec& file) {
   }
 }
 
+FeedPartSizes load_part_sizes(const ChangeLog& log, const std::string& name, const FeedSource& source) {
+  FeedPartSizes sizes;
+  while (const auto size = log.find_annotation(make_feed_part_key(name, source, sizes.size()))) sizes.push_back(*size);
+  return sizes;
+}
+
+void store_part_sizes(const std::string& name, const FeedSource& source, const FeedPartSizes& sizes, ChangeLog& log) {
+  for (size_t index = 0; log.annotations.erase(make_feed_part_key(name, source, index)) != 0;) ++index;
+  for (size_t index = 0; index < sizes.size(); ++index)
+    log.annotations[make_feed_part_key(name, source, index)] = sizes[index];
+}
+
+void record_feed_parts(const Spec& current, const Spec& merged, const Push& push, ChangeLog& log) {
+  for (const auto& [name, feed] : current.feeds) {
+    if (has_feed_source(merged, name, feed.source)) continue;
+    store_part_sizes(name, feed.source, {}, log);
+    log.annotations.erase(make_feed_retry_key(name, feed.source));
+  }
+  for (const auto& [name, feed] : merged.feeds) {
+    const auto sizes = push.part_sizes_by_feed.find(name);
+    if (sizes != push.part_sizes_by_feed.end() && !has_feed_source(current, name, feed.source))
+      store_part_sizes(name, feed.source, sizes->second, log);
+  }
+}
+
 std::vector<std::string> find_feed_hazards(const std::string& name, const Feed& feed,
                                            std::span<const Prefix> old_prefixes, std::span<const Prefix> new_prefixes) {
   std::vector<std::string> hazards;

@@ -356,6 +356,7 @@ ChangeResult RuleEditor::apply_request(const ChangeRequest& request, int64_t now
             "the request is older than the record of changes, and may have taken effect; check `seawall rules "
             "history`, and repeat it at a node that is ready"};
   }
+  const bool had_customers_or_tokens = has_customers_or_tokens(spec_);
   Attempt attempt{request, {.version = spec_.version + 1, .request_id = request.id, .time = now}};
   try {
     attempt.record.author = parse_free_text(request.author);
@@ -377,6 +378,8 @@ ChangeResult RuleEditor::apply_request(const ChangeRequest& request, int64_t now
   }
   if (!attempt.record.summary.empty()) {
     attempt.result.status = ChangeStatus::kApplied;
+    if (!had_customers_or_tokens && has_customers_or_tokens(spec_)) load_once_shared_addresses(spec_, log_);
+    move_unused_shared_addresses(spec_, log_);
     spec_.version = attempt.record.version;
     log_.add_record(std::move(attempt.record));
   }
@@ -448,7 +451,6 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
     validate_blocks(merged);
     validate_rule_overlap(merged);
   }
-  record_removed_neighbours(spec_, merged);
   if (const auto feature = find_unreadable_feature(merged, format_max_)) require_format(format_max_ + 1, *feature);
   append_texts(find_hazards(spec_, merged), attempt.result.hazards);
   append_texts(moves.hazards, attempt.result.hazards);
@@ -495,6 +497,8 @@ void RuleEditor::apply_operation(const Push& push, Attempt& attempt) {
   if (is_large_share(replaced_count, spec_.servers.size()) || undoes_edit) {
     log_.bulk_version = record.version;
   }
+  record_removed_neighbours(spec_, merged);
+  record_feed_parts(spec_, merged, push, log_);
   log_.start_policy(record.version);
   log_.file_version = push.is_rollback ? record.version : file_version;
   spec_ = std::move(merged);
@@ -504,8 +508,12 @@ void RuleEditor::apply_operation(const ServerEdit& edit, Attempt& attempt) {
   if (edit.expected_hash && *edit.expected_hash != hash_named_servers(spec_, edit.replaced_names))
     throw Refusal("another change has edited one of these servers since they were read; repeat this change");
   ServerEditPlan plan = plan_server_edit(spec_, edit);
+  const bool records_scan = !edit.former_flows.empty();
+  if (records_scan && !plan.servers_by_address.empty())
+    throw Error("an edit cannot both change servers and record a scan");
   const CustomerPlan customer_plan =
-      plan_customer_changes(spec_, edit, plan, attempt.record.version, attempt.record.time);
+      records_scan ? plan_scan_completion(spec_, edit, log_)
+                   : plan_customer_changes(spec_, edit, plan, attempt.record.version, attempt.record.time);
   if (plan.servers_by_address.empty() && customer_plan.customers.empty()) return;
   if (customer_plan.tenant_change_count > 0) require_format(4, "tenants");
   if (auto hazard = find_removal_hazard(plan.removed_count, spec_.servers.size())) attempt.result.hazards = {*hazard};
@@ -536,16 +544,17 @@ void RuleEditor::apply_operation(const ServerEdit& edit, Attempt& attempt) {
   append_texts(moves.notes, attempt.result.notes);
   attempt.record.kind = ChangeKind::kServers;
   append_texts(customer_plan.notes, attempt.result.notes);
-  attempt.record.summary =
-      plan.servers_by_address.empty()
-          ? (edit.imported_flows.empty() ? "changed the tenant of " : "recorded earlier sessions of ") +
-                summarize_customers(customer_plan)
-          : summarize_plan(plan, needs_session_check(attempt.request.operation, spec_));
+  attempt.record.summary = plan.servers_by_address.empty()
+                               ? (records_scan || !edit.imported_flows.empty() ? "recorded earlier sessions of "
+                                                                               : "changed the tenant of ") +
+                                     summarize_customers(customer_plan)
+                               : summarize_plan(plan, needs_session_check(attempt.request.operation, spec_));
   if (is_large_share(plan.replaced_servers.size(), spec_.servers.size())) log_.bulk_version = attempt.record.version;
   record_replaced_servers(spec_, plan, attempt.record.version, log_);
   record_edited_moves(spec_, moves.blocks, attempt.record.version, log_);
   record_edited_moves(spec_, moves.modes, attempt.record.version, log_);
   moves.apply_to(spec_);
+  record_pending_scans(customer_plan, attempt.record.version, log_);
   record_once_shared_addresses(spec_, plan);
   apply_server_plan(spec_, std::move(plan));
   customer_plan.apply_to(spec_);
@@ -715,7 +724,6 @@ void RuleEditor::apply_operation(const CreateToken& creation, Attempt& attempt) 
 
 void RuleEditor::apply_operation(const RevokeToken& revocation, Attempt& attempt) {
   if (std::erase_if(spec_.tokens, [&](const ApiToken& token) { return token.name == revocation.name; }) == 0) return;
-  drop_unused_shared_addresses(spec_);
   attempt.record.kind = ChangeKind::kOverride;
   attempt.record.summary = kTokenSummaryPrefix + revocation.name + " revoked";
 }
@@ -741,10 +749,22 @@ void RuleEditor::require_format(uint32_t format, std::string_view feature) const
 void RuleEditor::apply_operation(const FeedUpdate& update, Attempt& attempt) {
   if (!has_feed_source(spec_, update.name, update.source))
     throw Refusal("a push has changed the source of the list {} during its update", quote_value(update.name));
+  const FeedSource source = spec_.feeds.at(update.name).source;
+  const AnnotationKey retry_key = make_feed_retry_key(update.name, source);
+  if (update.retry_time != 0) {
+    if (std::cmp_greater(update.retry_time, kExpiryTimeMax))
+      throw Error("retry_time {} is too late", update.retry_time);
+    attempt.record.kind = ChangeKind::kOverride;
+    attempt.record.summary = fmt::format("postponed the update of the list {} until {}", update.name,
+                                         format_utc_time(static_cast<int64_t>(update.retry_time)));
+    log_.annotations[retry_key] = update.retry_time;
+    return;
+  }
   if (update.prefixes.empty()) throw Error("the update of the list {} has no prefix", update.name);
   const std::vector<Prefix>& old_prefixes = spec_.lists.at(update.name);
-  if (update.prefixes == old_prefixes) return;
-  if (update.expected_hash && *update.expected_hash != hash_feed_prefixes(old_prefixes))
+  const bool is_changed = update.prefixes != old_prefixes;
+  if (!is_changed && std::cmp_less_equal(log_.find_annotation(retry_key).value_or(0), attempt.record.time)) return;
+  if (is_changed && update.expected_hash && *update.expected_hash != hash_feed_prefixes(old_prefixes))
     throw Refusal("another update has changed the list {} during this download; repeat the update", update.name);
   Spec updated = spec_;
   updated.lists.at(update.name) = update.prefixes;
@@ -756,6 +776,8 @@ void RuleEditor::apply_operation(const FeedUpdate& update, Attempt& attempt) {
   attempt.record.kind = ChangeKind::kOverride;
   attempt.record.summary = fmt::format("updated the list {} from {} to {} prefixes", update.name, old_prefixes.size(),
                                        update.prefixes.size());
+  log_.annotations.erase(retry_key);
+  store_part_sizes(update.name, source, update.source == source ? update.part_sizes : FeedPartSizes{}, log_);
   spec_ = std::move(updated);
 }
 

@@ -36,8 +36,9 @@ struct ServerEdit {
   std::map<std::string, std::string> tenants;
   /// Compare-and-swap: the result of hash_named_servers for `replaced_names`, in the set from which the edit derives.
   std::optional<uint64_t> expected_hash;
-  /// By name, the Customer::former_flows of the servers that the edit assigns. Without an entry, every flow counts.
+  /// By name, the flow filter that replaces the pending ones of the assignments up to `scan_version`.
   std::map<std::string, Bytes> former_flows;
+  uint64_t scan_version = 0;  ///< It was active when the scan for `former_flows` began.
   /// By name, the hash_flow of each session that may precede the assignment, but that its scan did not find.
   std::map<std::string, std::vector<uint64_t>> imported_flows;
 

@@ -136,10 +136,7 @@ std::optional<int64_t> parse_session_file(std::istream& input, std::string_view 
             const int64_t time = parse_export_time(row.cells[0]);
             export_time = std::min(time, export_time.value_or(time));
           }
-          if (row.cells[0].starts_with(kSessionFileBegin)) {
-            is_end_missing = true;
-            export_time = export_time.value_or(kUnknownExportTime);
-          }
+          if (row.cells[0].starts_with(kSessionFileBegin)) is_end_missing = true;
           if (row.cells[0].starts_with(kSessionFileEnd)) is_end_missing = false;
         } else if (!layout) {
           layout = parse_header(row);

@@ -18,6 +18,8 @@ bool extend_flow_filter(Bytes& filter, std::span<const uint64_t> flow_hashes);
 Bytes make_extensible_flow_filter(std::span<const uint64_t> flow_hashes, size_t size_min);
 /// Returns a filter that contains every flow.
 inline Bytes make_full_flow_filter() { return {UINT8_MAX}; }
+/// Returns a filter that contains every flow, and stands for a scan that has not been recorded yet.
+inline Bytes make_pending_flow_filter() { return {UINT8_MAX, UINT8_MAX}; }
 bool may_contain_flow(ByteView filter, uint64_t flow_hash);
 
 }  // namespace seawall::rules

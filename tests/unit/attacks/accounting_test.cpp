@@ -282,6 +282,20 @@ TEST(TrafficReportTest, OmitsAServiceOfATenantThatHadNoOwnerWhenItsWindowBegan) 
   EXPECT_EQ(build_traffic_report({&window, 1}, rules::RuleSet(spec), &earlier_rules).services.size(), 0);
 }
 
+TEST(TrafficReportTest, OmitsAServiceThatItsTenantRegainedDuringTheWindow) {
+  rules::Spec spec = rules::parse_rules(kRules, "rules.toml");
+  spec.customers = {{.server_name = "first", .tenant = "acme", .assignment_time = 1000}};
+  const rules::RuleSet earlier_rules(spec);
+  SampleWindow window{.duration = TrafficSampler::kWindow};
+  window.samples.push_back({.destination = Address::from_ipv4(kServer),
+                            .packet_count = 1,
+                            .destination_port = 27015,
+                            .protocol = kProtocolUdp});
+  EXPECT_EQ(build_traffic_report({&window, 1}, rules::RuleSet(spec), &earlier_rules).services.size(), 1);
+  spec.customers[0].assignment_time = 2000;
+  EXPECT_EQ(build_traffic_report({&window, 1}, rules::RuleSet(spec), &earlier_rules).services.size(), 0);
+}
+
 TEST(EventLogTest, ConvergesInAnyOrder) {
   std::array copies{Event{.id = "a", .revision = 1, .notified_stage = Stage::kStarted}, Event{.id = "a", .revision = 2},
                     Event{.id = "a", .revision = 3, .stage = Stage::kEnded}};

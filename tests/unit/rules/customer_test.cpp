@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <nlohmann/json.hpp>
 #include <numeric>
 
@@ -42,6 +44,10 @@ class CustomerTest : public RuleEditorTest {
                          std::optional<uint64_t> rules_version = {}) {
     return apply_operation(SetCustomerRules{name, tenant, rules_version, encode_rules(text)});
   }
+  ChangeResult record_scan(const std::string& name, const Bytes& filter, std::optional<uint64_t> scan_version = {}) {
+    return apply_operation(
+        ServerEdit{.former_flows = {{name, filter}}, .scan_version = scan_version.value_or(get_spec().version)});
+  }
   /// Returns the tenant and the number of rules.
   std::string describe_customer(const std::string& name) const {
     const Customer* customer = find_customer(get_spec(), name);
@@ -83,21 +89,75 @@ TEST(FlowFilter, ContainsItsFlowsAndFewOthers) {
 TEST_F(CustomerTest, AssignmentRecordsTheFormerFlowsOrElseAllFlows) {
   EXPECT_TRUE(may_contain_flow(find_customer(get_spec(), "a")->former_flows, 7));
   const Bytes filter = make_flow_filter(std::array<uint64_t, 1>{8});
-  const ServerEdit edit{
-      .added_servers = {make_server(1, "udp/1001", "a")}, .replaced_names = {"a"}, .former_flows = {{"a", filter}}};
-  ASSERT_EQ(apply_operation(edit).error, "");
+  ASSERT_EQ(put_named("a", "acme", 1, "udp/1001").error, "");
+  ASSERT_EQ(record_scan("a", filter).error, "");
   ASSERT_EQ(put_named("a", "acme", 1, "udp/1001:source").error, "");
   EXPECT_EQ(find_customer(get_spec(), "a")->former_flows, filter);
   EXPECT_EQ(parse_rules(format_rules(get_spec()), "backup").customers, get_spec().customers);
+}
+
+TEST_F(CustomerTest, AssignmentHidesEveryFlowUntilALaterScanIsRecorded) {
+  const SessionKey key{parse_address("203.0.113.1"), get_spec().servers.front().address, 5, 1000, Transport::kUdp};
+  const auto is_hidden = [&] { return is_former_flow(*find_customer(get_spec(), "a"), key); };
+  const uint64_t earlier_version = get_spec().version;
+  ASSERT_EQ(put_named("a", "next", 1, "udp/1000").error, "");
+  ASSERT_EQ(put_named("a", "acme", 1, "udp/1000").error, "");
+  EXPECT_TRUE(is_hidden());
+  EXPECT_EQ(record_scan("a", {}, earlier_version).status, ChangeStatus::kUnchanged);
+  EXPECT_TRUE(has_pending_scan(parse_rules(format_rules(get_spec()), "backup").customers.at(0)));
+
+  const uint64_t scan_version = get_spec().version;
+  ASSERT_EQ(put_named("b", "next", 1, "udp/2000").error, "");
+  EXPECT_EQ(record_scan("a", {}, scan_version).status, ChangeStatus::kApplied);
+  EXPECT_FALSE(is_hidden());
+  EXPECT_EQ(record_scan("a", make_full_flow_filter()).status, ChangeStatus::kUnchanged);
+  EXPECT_EQ(editor.get_log().annotations.size(), 1) << "only the scan of b is pending";
+}
+
+TEST_F(CustomerTest, ScanKeepsTheFlowsThatWereImportedWhileItWasPending) {
+  const SessionKey key{parse_address("203.0.113.1"), get_spec().servers.front().address, 5, 1000, Transport::kUdp};
+  ASSERT_EQ(apply_operation(ServerEdit{.imported_flows = {{"a", {hash_flow(key)}}}}).error, "");
+  ASSERT_EQ(record_scan("a", {}).status, ChangeStatus::kApplied);
+  EXPECT_TRUE(is_former_flow(*find_customer(get_spec(), "a"), key));
+}
+
+using FirstCustomerTest = RuleEditorTest;
+
+TEST_F(FirstCustomerTest, FindsTheAddressesThatWereSharedWithoutCustomers) {
+  const std::string neighbour = "[[server]]\naddress = '192.0.2.2'\nname = 'pushed'\nservices = 'udp/2000'";
+  ASSERT_EQ(push_spec(make_spec(10, neighbour)).error, "");
+  const std::vector servers{make_server(1, "udp/1000", "a"), make_server(2, "udp/1000", "b"),
+                            make_server(3, "udp/1000", "c"), make_server(1, "udp/2000", "edited")};
+  ASSERT_EQ(apply_operation(ServerEdit{.added_servers = servers}).error, "");
+  ASSERT_EQ(apply_operation(ServerEdit{.removed_servers = {"edited"}}, /*is_confirmed=*/true).error, "");
+  ASSERT_EQ(apply_operation(Push{encode(make_spec(20))}, /*is_confirmed=*/true).error, "");
+  EXPECT_EQ(find_unreadable_feature(get_spec(), 3), std::nullopt);
+
+  ServerEdit assignment{.added_servers = {servers[0]}, .replaced_names = {"a"}};
+  set_tenant(assignment, "a", "acme");
+  ASSERT_EQ(apply_operation(assignment).error, "");
+  EXPECT_THAT(get_spec().once_shared_addresses, testing::ElementsAre(servers[0].address, servers[1].address));
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST_F(FirstCustomerTest, FindsAnAddressThatWasSharedBeforeARestore) {
+  const std::vector servers{make_server(1, "udp/1000", "a"), make_server(1, "udp/2000", "b")};
+  ASSERT_EQ(apply_operation(ServerEdit{.added_servers = servers}).error, "");
+  ASSERT_EQ(apply_operation(ServerEdit{.removed_servers = {"b"}}, /*is_confirmed=*/true).error, "");
+  const Spec backup = parse_rules(
+      format_rules(RuleEditor(get_spec(), encode_change_log(editor.get_log(), get_spec())).get_spec()), "backup");
+  editor = RuleEditor(backup, encode_change_log(make_initial_log(backup), backup));
+  ASSERT_EQ(apply_operation(CreateToken{make_token("panel")}).error, "");
+  const size_t address_count = get_spec().once_shared_addresses.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(address_count, 1), "address_count");
 }
 
 TEST_F(CustomerTest, AddedPortKeepsTheAssignmentOfTheOthers) {
   const auto make_key = [&](uint16_t port) {
     return SessionKey{parse_address("203.0.113.1"), make_server(3, "udp/1", "c").address, 5, port, Transport::kUdp};
   };
-  ServerEdit first{.added_servers = {make_server(3, "udp/1000", "c")}, .former_flows = {{"c", {}}}};
-  set_tenant(first, "c", "acme");
-  ASSERT_EQ(apply_operation(first).error, "");
+  ASSERT_EQ(put_named("c", "acme", 3, "udp/1000").error, "");
+  ASSERT_EQ(record_scan("c", {}).error, "");
   now += 100;
   ASSERT_EQ(put_named("c", std::nullopt, 3, "udp/999-1001").error, "");  // Without a scan, every flow counts.
   for (const uint16_t port : {999, 1000, 1001}) {
@@ -119,9 +179,8 @@ TEST_F(CustomerTest, ImportInManyBatchesHidesOnlyItsFlows) {
   const auto make_key = [&](const char* client, int port) {
     return SessionKey{parse_address(client), server.address, static_cast<uint16_t>(port), 1000, Transport::kUdp};
   };
-  ServerEdit first{.added_servers = {server}, .former_flows = {{"c", {}}}};
-  set_tenant(first, "c", "acme");
-  ASSERT_EQ(apply_operation(first).error, "");
+  ASSERT_EQ(put_named("c", "acme", 3, "udp/1000").error, "");
+  ASSERT_EQ(record_scan("c", {}).error, "");
   constexpr int kFlowCount = 20'000;
   for (int port = 0; port < kFlowCount;) {
     ServerEdit edit;
@@ -140,9 +199,8 @@ TEST_F(CustomerTest, ImportInManyBatchesHidesOnlyItsFlows) {
 }
 
 TEST_F(CustomerTest, ImportBeyondTheSizeLimitHidesAllFlows) {
-  ServerEdit first{.added_servers = {make_server(3, "udp/1000", "c")}, .former_flows = {{"c", {}}}};
-  set_tenant(first, "c", "acme");
-  ASSERT_EQ(apply_operation(first).error, "");
+  ASSERT_EQ(put_named("c", "acme", 3, "udp/1000").error, "");
+  ASSERT_EQ(record_scan("c", {}).error, "");
   Spec spec = get_spec();
   spec.customers.front().later_assignments.push_back({.former_flows = Bytes(size_t{32} << 20)});
   const ServerEdit edit{.imported_flows = {{"c", {7}}}};

@@ -41,7 +41,7 @@ TEST(SessionFile, ReadsTheSameHoweverItWasSaved) {
   }
 }
 
-TEST(SessionFile, DatesAnExportWithoutATimeBeforeEveryAssignment) {
+TEST(SessionFile, ReturnsOnlyAStatedExportTime) {
   const auto parse_time = [](const std::string& text) {
     std::istringstream input(text);
     return parse_session_file(input, "sessions.csv", [](const SessionEntry& /*entry*/) {});
@@ -51,7 +51,7 @@ TEST(SessionFile, DatesAnExportWithoutATimeBeforeEveryAssignment) {
   const std::string columns = header.substr(header.find('\n') + 1);
   const std::string rows = "# start of sessions\n# end of sessions\n";
   EXPECT_EQ(parse_time(header + rows), 1000);
-  EXPECT_EQ(parse_time("# seawall sessions format 1\n" + columns + rows), kUnknownExportTime);
+  EXPECT_EQ(parse_time("# seawall sessions format 1\n" + columns + rows), std::nullopt);
   EXPECT_EQ(parse_time(columns), std::nullopt);
   EXPECT_THROW(parse_time("# seawall sessions format 2\n" + columns), Error);
 }
