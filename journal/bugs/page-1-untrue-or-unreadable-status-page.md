@@ -14,4 +14,4 @@ An attack on a server that was put into the mode `bypass` was also recorded as e
 active with `is_bypassed` (`AttackOnABypassedServerEndsOnlyAfterItIsMeasuredAgain`). Such an event occupies one of the 128 active ones until the mode changes.
 
 **Still open.** For a few seconds after a fault, the page combines
-statuses from before and after it.
+statuses from before and after it. `IgnoresAFiltersStatusFromBeforeTheLossOfTheQuorum` shows one such combination, and is expected to fail.

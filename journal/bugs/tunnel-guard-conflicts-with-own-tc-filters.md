@@ -13,4 +13,13 @@
 **Cause:** `guard_tunnels` adds `clsact` and takes the priority before the first filter. `delete_tunnel_guards` deletes the whole priority.
 With `protocol ip handle $tunnel_guard_handle bpf` in that command, the own filter stayed.
 
-**Fix:** The script deletes only its own filter, and that case passes; the suite has no test of it. A later `ingress` qdisc on an uplink is still refused, which is an upgrade step in the changelog.
+**Fix:** The script deletes only its own filter: `test_the_tunnel_guard_keeps_an_own_filter_of_its_priority`.
+
+**Still open:** A later `ingress` qdisc on an uplink is refused. One that precedes `create` works. `test_an_uplink_accepts_an_ingress_qdisc_after_create` is expected to fail.
+An interface has one slot for `ingress` and `clsact`, and a `tc` guard needs it.
+
+| Option | Why not |
+|---|---|
+| The guard in an `ingress` qdisc | Tried: `tc qdisc add … ingress` still fails, and `tc qdisc replace … clsact`, which a mirror of the uplink needs, then fails too |
+| The guard only where a qdisc exists | It reopens [the tunnels after a firewall reload](tunnel-guard-after-a-firewall-reload.md) on most routers |
+| A `tcx` program, which needs no qdisc | Not tried. It needs Linux 6.6, and an eBPF program with a loader instead of the script's classic BPF. |

@@ -104,6 +104,29 @@ def test_only_nodes_can_send_through_the_tunnel_after_a_firewall_reload(site: Ro
         assert server.recv(100) == b"own tunnel"
 
 
+def test_the_tunnel_guard_keeps_an_own_filter_of_its_priority(site: RoutedSite) -> None:
+    create_node(site)
+    script = write_edited_script(site)
+    site.router.run_script("tc filter add dev uplink ingress priority 3 protocol ip u32 match ip src 10.0.0.0/8")
+    site.router.run_command("bash", script, "create")  # The guard moves to priority 2.
+    site.router.run_script(
+        "tc filter add dev uplink ingress priority 2 protocol ip handle 0x77 bpf bytecode '1,6 0 0 0'"
+    )
+    site.router.run_command("bash", script, "divert")
+    site.router.run_script("""
+        tc filter show dev uplink ingress | grep 'pref 1 .* handle 0x5ea '
+        tc filter show dev uplink ingress | grep 'pref 2 .* handle 0x77 '""")
+
+
+def test_an_uplink_accepts_an_ingress_qdisc_after_create(site: RoutedSite, request: pytest.FixtureRequest) -> None:
+    create_node(site)
+    result_path = site.directory / "exit-code"
+    site.router.run_script(f"tc qdisc add dev uplink ingress && echo 0 > {result_path} || echo $? > {result_path}")
+    exit_code = int(result_path.read_text())
+    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason="the guard's clsact has its slot"))
+    assert exit_code == 0
+
+
 def test_only_the_router_reaches_the_ports_of_a_node(site: RoutedSite) -> None:
     node = create_node(site)
     receivers = {

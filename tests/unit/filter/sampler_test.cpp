@@ -1,5 +1,7 @@
 #include "filter/sampling/sampler.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "filter/sampling/coverage.h"
@@ -114,6 +116,14 @@ TEST(Coverage, CountsTunnelsAndFlowsBetweenServers) {
     EXPECT_EQ(coverage.uncovered_flow_count, 1);
     EXPECT_FALSE(coverage.is_safe_to_enforce());
   }
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST(Coverage, IsNotSafeBesideASlowFlowWithoutASession) {
+  const PrefixCoverage coverage =
+      measure_traffic(20'000, 200, [](uint32_t number) { return make_udp(kPlayer, number == 500 ? 5000 : 1); });
+  EXPECT_EQ(coverage.covered_flow_count, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(coverage.is_safe_to_enforce()), "is_safe_to_enforce");
 }
 
 TEST(Coverage, FloodOfOnePacketFlowsHidesNoRunningFlow) {

@@ -95,6 +95,16 @@ TEST_F(PrefixTrafficTest, NamesOnlyThePrefixOfWhichAQuarterBypassesTheFilters) {
   EXPECT_FALSE(compare_nodes().are_filters_unused);
 }
 
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST_F(PrefixTrafficTest, NamesAPrefixOfWhichATenthBypassesTheFilters) {
+  run_for(40s, [&] {
+    add_packets(filter, kReceived, 270);
+    add_packets(tracker, kMirrored, 300);
+  });
+  const size_t unfiltered_count = compare_nodes().unfiltered.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unfiltered_count, 1), "unfiltered_count");
+}
+
 TEST_F(PrefixTrafficTest, ReportsUnusedFiltersWithinTenSeconds) {
   run_for(10s, [&] { add_packets(tracker, kTapped, 100); });
   EXPECT_TRUE(compare_nodes().are_filters_unused);

@@ -1,6 +1,7 @@
 #include "node/admin/protection.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <nlohmann/json.hpp>
 
@@ -41,6 +42,14 @@ TEST(ProtectionTest, ReportsSaturationAndWhatPreventsADiversion) {
               testing::StartsWith("Players are only partly protected: no tracker has a BGP session"));
   EXPECT_THAT(summarize_site("{}", R"({"counters": {"undiverted_attacks": 2}})"),
               testing::StartsWith("Players are only partly protected: some attacked targets are not diverted (2)"));
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST(ProtectionTest, IgnoresAFiltersStatusFromBeforeTheLossOfTheQuorum) {
+  const char* later_voter = R"({"has_quorum": false, "is_voter": true})";
+  EXPECT_THAT(summarize_site(R"({"has_quorum": false})", later_voter), testing::HasSubstr("no quorum"));
+  const std::string summary = summarize_site(R"({"has_quorum": true})", later_voter);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(summary, testing::HasSubstr("no quorum")), "summary");
 }
 
 TEST(ProtectionTest, NamesTheWorstProblem) {

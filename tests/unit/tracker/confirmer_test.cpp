@@ -1,4 +1,6 @@
 
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "tracker_fixture.h"
@@ -172,6 +174,15 @@ TEST(Confirmer, AdoptsByModeAndByTheAddressHistory) {
       EXPECT_EQ(confirmation.is_adopted, test_case.expected_level == ProofLevel::kMature);
     }
   }
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST(Confirmer, KeepsABlindFloodWithinTheWeakQuotasInObserveMode) {
+  TestTracker tracker(make_spec("generic", "observe"));
+  for (uint32_t index = 0; index < 100; ++index) tracker.mirror_exchange(make_key(index));
+  ASSERT_EQ(tracker.confirmations.size(), 100);
+  const auto exempt_count = std::ranges::count(tracker.confirmations, true, &Confirmation::is_adopted);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exempt_count, 0), "exempt_count");
 }
 
 TEST(Confirmer, ConfirmsARunningTcpFlowWithinTheQuotasInEveryMode) {
