@@ -168,7 +168,7 @@ Each ran once, with the `bird.conf` of f719d86 in the checkout, and with 8 cores
 | Cases | Result |
 |---|---|
 | `operator-8` | Failed; a known issue |
-| `core-8`, `record-7` | Failed. They check the 1.8 timeouts that the manual of f719d86 stated. |
+| `core-8`, `record-7` | Failed. They check the 1.8 timeouts that the manual of f719d86 stated. The manual now adds 0.9 s, which holds on 7d647803: 7.7 s for a timeout of 4 s, and 2.2 s for one of 1 s. |
 | `rules-7-stale-download`, `rules-8` | Invalid, because they parse the standard error of `rules show` as TOML. Copies that pass `--with-feed-urls` passed. |
 | `record-5` | Passed, but failed on 17fe8776; the race is a known issue |
 

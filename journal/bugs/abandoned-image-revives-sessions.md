@@ -17,5 +17,11 @@
 The image's own log does record that tick: the voter counts the ticks of its batches after the last one that both branches have. The sessions then count as last seen at the
 recovery, so those of a class are resubmitted while the recovery's hold lasts for it, and have expired afterwards. Both tests pass.
 
-**Still open:** The image is discarded if the voter's ring, or the log in its image, does not reach back to that batch. And a voter never reads an image of 64 MiB or more if a running
-cluster gives it a snapshot in time.
+**Still open:** The image is discarded if the voter's ring, or the log in its image, does not reach back to that batch.
+
+## A large image is read after a forced recovery
+
+A voter never read an image of 64 MiB or more if a running cluster gave it a snapshot in time. It now takes the epoch from the image's first record, and reads the image if the snapshot's epoch
+shows a forced recovery since then. `LargeImageThatReturnsAfterAForcedRecoveryKeepsItsSessions` passes. The cost is one read, even if the recovery gave up nothing of that image.
+
+That test had a defect of its own: its wait took the one-time request for the image twice, so it never restored the image. It now requires the request.

@@ -11,4 +11,9 @@ both others in time, but the primary keeps its role. This happened in 5 of 5 run
 
 **Cause, by reading:** `Primary::is_better_connected` accepts a link with any delay. The submitter's `DelayWindow` takes a delay above `kBaseDelayMax`, 240 ms, for a queue, and keeps its window small.
 
-**Fix:** None yet. The primary could hand over when that voter's replies are late, to the backup that reaches it; today it considers only the first backup. No test of the suite covers it.
+**Fix:** The link counts as failed when the voter is current but its replies are late, which they are from a round trip of 160 ms. The successor is a backup that answers in time; the first backup
+may be the delayed one. A voter that is far from both others is not current, so it causes no handover.
+
+**Test:** `SiteWithADelayedLinkToThePrimaryKeepsItsJoins`, and `SiteWithDelayedLinksToBothOthersCausesNoViewChange` for the opposite mistake.
+
+**Cost:** One view change.

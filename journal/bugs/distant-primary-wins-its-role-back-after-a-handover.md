@@ -11,4 +11,8 @@ paused for up to 0.6 s instead of 0.3. No run looped for longer. At a single sit
 
 **Cause, by reading:** The former primary starts a pre-vote as soon as it has stopped leading. Only the successor receives `HandOver` and ignores other candidates, so the third voter can answer.
 
-**Fix:** None yet. The former primary could wait in `ViewChangeInitiator::run_idle`, as a draining voter does. No test of the suite covers it.
+**Fix:** A voter that has handed over waits 400 ms before it asks for votes, as a draining one does. It still answers the others.
+
+**Test:** `PrimaryWithDelayedLinksHandsOverOnce`. Without the fix, 3 of 11 delays caused 3 or 4 resignations within 4.5 s.
+
+**Cost:** If no other voter can lead after all, the former primary returns 400 ms later.

@@ -13,4 +13,6 @@ If the filters had withdrawn before that pause, none forwarded for 6 to 8 s, in 
 
 **Cause, by reading:** `LateReplies` confirms a replacement only by the reply to a later poll, and that reply waits in a queue that keeps growing. The early returns are not explained.
 
-**Fix:** None yet. No test of the suite covers it.
+**Fix:** None yet. Withdrawing without that reply would trade this for an outage whenever the filter that an older reply names has died.
+
+**Test:** `FilterOnNarrowLinksWithdrawsSoonAfterItLacksSessions`, which is expected to fail. It needs links of about 10 kB/s, because each connection of the test has that rate to itself.

@@ -11,7 +11,12 @@ if the third voter's image is as new as the first one's, which prevents the seco
 
 **Cause:** Since [this fix](voter-lost-its-only-donor.md), `DeferredImage::take_read_request` discards the table before it reads the image again.
 
-**Fix:** The image is read again only if the table has no more sessions than the image had. The case then recovered 209,524. Either way the sessions that only the smaller copy has are lost;
-with two voters and a larger partial snapshot, the site again waits for the operator.
+**First fix (d20178ac):** The image was read again only if the table had no more sessions than the image. The case then recovered 209,524. But a part of a snapshot has no version, so
+if the third voter lost its disk too, `seawall cluster recover` refused and advised a restore. A model tester saw that in 3 of 3 runs.
 
-**Test:** `VoterKeepsAPartialSnapshotThatExceedsItsImage`.
+**Fix:** The voter always reads the image again, but diverges first instead of discarding its table. The image then loads like the snapshot of a donor that is behind, and the loaded sessions
+stay as extra ones. No session counts are compared. The case then recovered about 220,000 sessions, with all of the image's, in 2 of 2 runs.
+
+**Test:** `VoterKeepsBothItsImageAndAPartialSnapshot`. It replaces `VoterKeepsAPartialSnapshotThatExceedsItsImage`, which required that the image was not read.
+
+**Cost:** The second read counts as a divergence. A voter that has deferred a large image still discards a partial snapshot to read it.

@@ -50,35 +50,43 @@ void Primary::advance_log(const SessionLimits* limits) {
   sequencer_.append_batch(std::move(records));
 }
 
-/// Submissions go only to the primary, so the site of a voter that only `backup` reaches in both directions establishes
-/// no session. A voter that is current without this one's replies gets those of `backup`. A primary that is
+/// Submissions go only to the primary, so the site of a voter that only `backup` reaches in time establishes few or
+/// no sessions. A voter that is current without this one's replies gets those of `backup`. A primary that is
 /// heard but not current orders no insert, tick or rule set at all.
 bool Primary::is_better_connected(NodeId backup) const {
   if (!local_.summary.is_current && peers_.get_peer(backup).summary.is_current) return true;
   const SiteHealth& site = peers_.get_peer(backup).site;
   const auto is_heard_only_there = [&](NodeId voter) {
     const bool has_link_failed =
-        !peers_.is_reachable(voter) || (!peers_.can_fetch_from(voter) && peers_.get_peer(voter).summary.is_current);
+        !peers_.is_reachable(voter) || (!peers_.is_answering(voter) && peers_.get_peer(voter).summary.is_current);
     return !peers_.get_sites().is_local(voter) && has_link_failed && site.usable_trackers.test(voter);
   };
   return std::ranges::any_of(peers_.get_voters(), is_heard_only_there) &&
          site.serving_filter_count >= peers_.get_peer(peers_.get_local_id()).site.serving_filter_count;
 }
 
-bool Primary::hand_over() {
-  const auto successor = std::ranges::find_if(peers_.get_voters(), [this](NodeId voter) {
+std::optional<NodeId> Primary::choose_successor() const {
+  std::optional<NodeId> successor;
+  for (const NodeId voter : peers_.get_voters()) {
     const Summary& summary = peers_.get_peer(voter).summary;
-    return is_backup(voter) && peers_.is_reachable(voter) && summary.is_intact && !summary.is_draining;
-  });
-  const bool has_successor = successor != peers_.get_voters().end();
-  if (!has_successor || !is_better_connected(*successor)) best_connected_time_ = clock_.get_now();
-  if (!has_successor || (!local_.summary.is_draining && clock_.is_recent(best_connected_time_, kStallTimeout))) {
+    if (!is_backup(voter) || !peers_.is_reachable(voter) || !summary.is_intact || summary.is_draining) continue;
+    if (peers_.is_answering(voter)) return voter;
+    if (!successor) successor = voter;
+  }
+  return successor;
+}
+
+bool Primary::hand_over() {
+  const std::optional<NodeId> successor = choose_successor();
+  if (!successor || !is_better_connected(*successor)) best_connected_time_ = clock_.get_now();
+  if (!successor || (!local_.summary.is_draining && clock_.is_recent(best_connected_time_, kStallTimeout))) {
     hand_over_time_ = kNever;
     return false;
   }
   if (hand_over_time_ == kNever) hand_over_time_ = clock_.get_now();
   if (store_.get_log().get_tail().empty() || clock_.poll_timer(hand_over_time_, kPeerTimeout)) {
     view_.stop_leading();
+    view_.record_hand_over();
     outbox_.send(*successor, HandOver{view_.get_fence()});
   }
   return true;

@@ -32,6 +32,8 @@ class Primary {
  private:
   [[nodiscard]] bool is_backup(NodeId voter) const;
   [[nodiscard]] bool is_better_connected(NodeId backup) const;
+  /// Returns the first backup that can lead, preferring one that answers in time.
+  [[nodiscard]] std::optional<NodeId> choose_successor() const;
   /// Returns true if this node has a successor, and is draining or worse connected. It then appends nothing more.
   bool hand_over();
 

@@ -36,9 +36,14 @@ bool Replica::restore_record(ByteView record) {
 
 void Replica::mark_image_unread() { parts_->core.local.has_unread_image = true; }
 
-void Replica::defer_image() {
+void Replica::defer_image(ByteView first_record) {
   SEAWALL_ASSERT(!parts_->is_started);
-  parts_->core.local.image_deferral = ImageDeferral::kProtected;
+  try {
+    const Message message = decode_message(first_record);
+    if (const auto* start = std::get_if<SnapshotStart>(&message)) parts_->deferred_image.defer_read(*start);
+  } catch (const DecodeError&) {
+    return;
+  }
 }
 
 bool Replica::take_image_request() {

@@ -34,7 +34,8 @@ class Replica {
   /// After restore_record: an I/O error hid the rest of the image, so no recovery may take this node for an empty one.
   void mark_image_unread();
   /// Instead of restore_record, for an image that takes long to read: the voter first tries to load a snapshot.
-  void defer_image();
+  /// If `first_record` is unusable, so is the image, and this does nothing.
+  void defer_image(ByteView first_record);
   /// After defer_image, call it after each on_timer while the table is writable. It returns true at most once, if no
   /// snapshot replaces the image. Pass the image to restore_record then, before any other call.
   bool take_image_request();

@@ -46,9 +46,11 @@ void Node::start_process() {
   process_->replica.emplace(std::move(options), process_->table, static_cast<Environment&>(*this), read_local_clock());
   if (memory.restore_replica(*process_->replica)) return world_.write_trace(id_, "adopts its retained table");
   process_->directory = &stores.directory;
-  if (world_.scenario.defers_images && disk.get_files().files.contains("image"))
-    return process_->replica->defer_image();
-  read_image();
+  if (!world_.scenario.defers_images) return read_image();
+  storage::read_image(*process_->directory, [this](ByteView record) {
+    process_->replica->defer_image(record);
+    return false;
+  });
 }
 
 void Node::read_image() {

@@ -89,7 +89,7 @@ void ReplicaHost::start(Callbacks callbacks) {
   const bool is_warm = may_have_table && prepare_table();
   if (state_.get_node().is_voter && !is_warm) {
     write_cold_start_time(get_data_directory(), read_clock());
-    defers_image ? replica_->defer_image() : read_image();
+    defers_image ? defer_image() : read_image();
   }
   is_table_writable_ = may_have_table;
   replica_->set_table_writable(may_have_table);
@@ -128,6 +128,14 @@ bool ReplicaHost::has_large_image() const {
   const uintmax_t size = std::filesystem::file_size(get_data_directory() / "image", error);
   // Reading the header refuses an image of another cluster or format version.
   return !error && size >= kDeferredImageSizeMin && disk_.read_image([](ByteView) { return false; });
+}
+
+void ReplicaHost::defer_image() {
+  const auto pass_first_record = [this](ByteView record) {
+    replica_->defer_image(record);
+    return false;
+  };
+  if (!disk_.read_image(pass_first_record)) replica_->mark_image_unread();
 }
 
 void ReplicaHost::read_image() {

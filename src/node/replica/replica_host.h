@@ -96,6 +96,7 @@ class ReplicaHost final : private replication::Environment {
   /// Commits the table's memory. Returns true if it holds a retained table.
   bool prepare_table();
   bool has_large_image() const;
+  void defer_image();
   void read_image();
   void commit_table_memory();
   void start_reserver_thread();

@@ -20,6 +20,11 @@ DeferredImage::DeferredImage(Core& core, SnapshotLoader& loader)
       local_(core.local),
       loader_(loader) {}
 
+void DeferredImage::defer_read(const SnapshotStart& start) {
+  image_epoch_ = start.state.chain.tip.view.epoch;
+  local_.image_deferral = ImageDeferral::kProtected;
+}
+
 /// The image may spare the link between two sites a snapshot.
 bool DeferredImage::is_current_at_this_site(NodeId node) const {
   return peers_.is_reachable(node) && peers_.get_peer(node).summary.is_current && peers_.get_sites().is_local(node);
@@ -53,9 +58,7 @@ void DeferredImage::update_replaced_image() {
     return node.id != peers_.get_local_id() && peers_.is_reachable(node.id) &&
            peers_.get_peer(node.id).summary.stored >= *restored_version_;
   };
-  // The read discards the table, whose part of a snapshot may be the last copy of more sessions than the image has.
-  const bool has_holder = store_.has_version() || table_.get_counts().total > restored_session_count_ ||
-                          std::ranges::any_of(peers_.get_roster().nodes, is_holder);
+  const bool has_holder = store_.has_version() || std::ranges::any_of(peers_.get_roster().nodes, is_holder);
   if (has_holder || loader_.get_donor()) source_time_ = clock_.get_now();
   local_.image_deferral = has_holder ? ImageDeferral::kNone : ImageDeferral::kProtected;
   is_read_due_ = clock_.poll_timer(std::max(source_time_, clock_.get_resume_time()), kDiscoveryTime);
@@ -66,16 +69,15 @@ void DeferredImage::update_deferral() {
     local_.image_deferral = ImageDeferral::kNone;
     return;
   }
-  if (store_.has_version() && peers_.is_voter(peers_.get_local_id())) {
-    restored_version_ = store_.get_applied();
-    restored_session_count_ = table_.get_counts().total;
-  }
+  if (store_.has_version() && peers_.is_voter(peers_.get_local_id())) restored_version_ = store_.get_applied();
   if (restored_version_) return update_replaced_image();
   if (local_.image_deferral == ImageDeferral::kNone) return;
   if (start_time_ == kNever) start_time_ = clock_.get_now();
   if (!superseding_version_ && store_.get_phase() != Store::Phase::kEmpty) {
     const std::optional<NodeId> donor = loader_.get_donor();
-    if (donor && is_current_at_this_site(*donor) && store_.get_state().awaited_nodes.none()) {
+    // A forced recovery may have given up this image. Its step starts from an epoch that may be below the image's.
+    const bool was_forced = store_.get_applied().view.epoch >= image_epoch_ + kForcedEpochStep / 2;
+    if (donor && is_current_at_this_site(*donor) && store_.get_state().awaited_nodes.none() && !was_forced) {
       superseding_version_ = store_.get_applied();
       snapshot_time_ = clock_.get_now();
     } else {
@@ -98,10 +100,13 @@ void DeferredImage::update_deferral() {
 bool DeferredImage::take_read_request() {
   if (!is_read_due_ || local_.image_deferral == ImageDeferral::kNone) return false;
   local_.image_deferral = ImageDeferral::kNone;
-  restored_version_.reset();
   loader_.abort();
-  // Clearing the table takes a pass over its memory.
-  if (store_.get_generation() != 0) store_.discard();
+  if (std::exchange(restored_version_, std::nullopt)) {
+    // The loaded part may be the last copy of sessions that the image lacks.
+    if (store_.get_phase() != Store::Phase::kEmpty) store_.diverge("no node is left that can complete the snapshot");
+  } else if (store_.get_generation() != 0) {  // Clearing the table takes a pass over its memory.
+    store_.discard();
+  }
   return true;
 }
 

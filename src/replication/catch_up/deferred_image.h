@@ -12,16 +12,19 @@ namespace seawall::replication {
 /// is read, so the voter tries a snapshot first. The image stays on disk until a verified table replaces it.
 ///
 /// Invariant: a voter with a deferred image answers an election only while it hears a process that has all of the
-/// image's sessions. A current node has them unless its view awaits a node, and keeps them even if it diverges.
+/// image's sessions. A current node has them unless its view awaits a node or a recovery has been forced since the
+/// image began. It keeps them even if it diverges.
 ///
 /// A voter that has given up its restored table for a snapshot is in the same state until it is verified. It reads the
-/// image again once no node with that table's version is left, unless it has loaded more sessions than the image has.
+/// image again once no node with that table's version is left, and keeps the loaded sessions as extra ones.
 class DeferredImage {
  public:
   DeferredImage(Core& core, SnapshotLoader& loader);
 
+  /// `start` is the first record of the image.
+  void defer_read(const SnapshotStart& start);
   void update_deferral();
-  /// Returns true if the image must be read now. It then ends the deferral and discards any part of a snapshot.
+  /// Returns true if the image must be read now. It then ends the deferral and the snapshot.
   bool take_read_request();
 
  private:
@@ -41,7 +44,7 @@ class DeferredImage {
   std::optional<Version> superseding_version_;
   /// The version of the table that this voter has read from its image or adopted from its previous process.
   std::optional<Version> restored_version_;
-  size_t restored_session_count_ = 0;
+  uint32_t image_epoch_ = 0;
   std::map<NodeId, uint64_t> holder_incarnations_;
   Instant start_time_ = kNever;
   /// The start of the first snapshot, until its speed has been checked.

@@ -29,6 +29,8 @@ class ViewState {
   [[nodiscard]] std::optional<NodeId> find_primary() const;
   /// Returns true if the fence is that of a recovery view, which this node answered and has not yet caught up with.
   [[nodiscard]] bool is_in_recovery() const { return recovery_fence_ == fence_; }
+  /// Returns true if this voter led under the current fence, and has asked another to succeed it.
+  [[nodiscard]] bool has_handed_over() const { return hand_over_fence_ == fence_; }
   /// Returns true if this voter is the only one that is no member. It then takes no part in commits or normal views, so
   /// each of the other two knows that it has every commit.
   [[nodiscard]] bool is_excluded() const;
@@ -50,6 +52,7 @@ class ViewState {
   void start_election(const View& view);
   void become_primary();
   void stop_leading();
+  void record_hand_over() { hand_over_fence_ = fence_; }
   void enter_recovery() { recovery_fence_ = fence_; }
   void leave_recovery() { recovery_fence_.reset(); }
   /// Follows the replicated roster. An entry with this node's id but another name or kind does not list this process.
@@ -77,6 +80,7 @@ class ViewState {
   Leadership leadership_ = Leadership::kNone;
   std::optional<NodeId> leader_;
   std::optional<View> recovery_fence_;
+  std::optional<View> hand_over_fence_;
   uint64_t roster_revision_ = 0;
   std::optional<Version> removal_version_;
   bool has_later_roster_ = false;

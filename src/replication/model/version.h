@@ -16,6 +16,9 @@ struct View {
   auto operator<=>(const View&) const = default;
 };
 
+/// The nodes that a forced recovery gives up may have had recoveries of their own, whose views must all be lower.
+inline constexpr uint32_t kForcedEpochStep = 1000;
+
 /// Names the state after batch `index`, which was appended in `view`. The default value means "no version".
 struct Version {
   View view;

@@ -5,12 +5,6 @@
 #include "replication/core/fixed_mirrors.h"
 
 namespace seawall::replication {
-namespace {
-
-/// The nodes that a forced recovery gives up may have had recoveries of their own, whose views must all be lower.
-constexpr uint32_t kForcedEpochStep = 1000;
-
-}  // namespace
 
 ViewChangeInitiator::ViewChangeInitiator(Core& core, Subscriber& subscriber, const SnapshotLoader& loader)
     : options_(core.options),
@@ -113,8 +107,9 @@ void ViewChangeInitiator::run_idle() {
     const Duration delay = is_first ? Duration{} : kPollInterval / 2 + draw_delay(kPollInterval);
     start_time_ = std::max(start_time_, clock_.get_now() + delay);
   }
-  // A draining voter leads only if no other does.
-  if (local_.summary.is_draining && !clock_.poll_timer(leaderless_since_, kResponseTimeout)) return;
+  // A voter that is draining or has handed over leads only if no other does.
+  const bool yields_role = local_.summary.is_draining || view_.has_handed_over();
+  if (yields_role && !clock_.poll_timer(leaderless_since_, kResponseTimeout)) return;
   if (clock_.poll_timer(start_time_, {})) enter_phase(Phase::kPreVote);
 }
 

@@ -25,7 +25,7 @@ class DeferredImageTest : public testing::Test {
 
   TestNode& start_with_deferred_image(NodeId id) {
     TestNode& node = cluster.start_node(id);
-    node.replica.defer_image();
+    node.replica.defer_image(*image.front());
     return node;
   }
 

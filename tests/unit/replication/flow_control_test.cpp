@@ -42,6 +42,24 @@ class FlowControlTest : public testing::Test {
     start_cluster(session_count_max);
   }
 
+  /// Adds `delay` each way to the link between two `sites`, or to all links of one.
+  void delay_site_links(const std::vector<int>& sites, Duration delay) {
+    cluster.get_extra_delay = [=, get_base_delay = cluster.get_extra_delay](NodeId source, NodeId target) {
+      const auto is_end = [&](int site) { return (source % 3 == site) != (target % 3 == site); };
+      return get_base_delay(source, target) + (std::ranges::all_of(sites, is_end) ? delay : Duration{});
+    };
+  }
+
+  size_t count_resignations(Duration duration) {
+    size_t count = 0;
+    for (const auto& [id, node] : cluster.nodes) {
+      node->event_listener = [&](const Event& event) { count += event.kind == EventKind::kPrimaryResigned ? 1 : 0; };
+    }
+    cluster.run_for(duration);
+    for (const auto& [id, node] : cluster.nodes) node->event_listener = nullptr;
+    return count;
+  }
+
   std::vector<NodeId> list_nodes(bool is_filter) const {
     std::vector<NodeId> ids;
     for (const RosterEntry& node : cluster.options.roster.nodes) {
@@ -157,6 +175,39 @@ TEST_F(FlowControlTest, SiteWithoutALinkToThePrimaryKeepsItsJoins) {
     run_load(6000, 3s);
     EXPECT_EQ(cluster.get_primary(), (primary + 3 - offset) % 3);
     EXPECT_LT(run_load(6000, 4s).delay_ms_max, 250);
+  }
+}
+
+TEST_F(FlowControlTest, SiteWithADelayedLinkToThePrimaryKeepsItsJoins) {
+  for (const int offset : {1, 2}) {
+    SCOPED_TRACE(offset);
+    cluster.nodes.clear();
+    submitted_count = 0;
+    start_three_sites(100'000);
+    const NodeId primary = cluster.get_primary();
+    delay_site_links({primary, (primary + offset) % 3}, 200ms);
+    run_load(6000, 4s);
+    EXPECT_EQ(cluster.get_primary(), (primary + 3 - offset) % 3);
+    EXPECT_LT(run_load(6000, 3s).delay_ms_max, 250);
+  }
+}
+
+TEST_F(FlowControlTest, SiteWithDelayedLinksToBothOthersCausesNoViewChange) {
+  start_three_sites(1000);
+  const NodeId primary = cluster.get_primary();
+  delay_site_links({(primary + 1) % 3}, 200ms);
+  EXPECT_EQ(count_resignations(6s), 0);
+}
+
+TEST_F(FlowControlTest, PrimaryWithDelayedLinksHandsOverOnce) {
+  for (Duration delay = 36ms; delay <= 66ms; delay += 3ms) {
+    SCOPED_TRACE(delay / 1ms);
+    cluster.nodes.clear();
+    start_three_sites(1000);
+    const NodeId primary = cluster.get_primary();
+    delay_site_links({primary}, delay);
+    EXPECT_EQ(count_resignations(4500ms), 1);
+    EXPECT_NE(cluster.get_primary(), primary);
   }
 }
 

@@ -97,6 +97,27 @@ TEST_F(KnownIssueTest, FilterOnNarrowLinksReturnsSoonAfterTheOtherFiltersDie) {
   EXPECT_LE(outage_ms, 1000);
 }
 
+TEST_F(KnownIssueTest, FilterOnNarrowLinksWithdrawsSoonAfterItLacksSessions) {
+  constexpr size_t kSessionsPerSecond = 3000;
+  int lagging_ms_max = 0;
+  for (const int offset : {1, 2}) {
+    cluster.nodes.clear();
+    start_three_sites();
+    const NodeId primary = cluster.get_primary();
+    TestNode& filter = cluster.get_node(kFilters.at((primary + offset) % 3));
+    filter.received_bytes_per_second = 10'000;
+    int lagging_ms = 0;
+    for (int step = 0; step < 5000; ++step) {
+      filter.routing = filter.lease.is_serving ? kRouted : kUnrouted;
+      submit_sessions(primary, kSessionsPerSecond / 1000);
+      const uint64_t session_count = cluster.get_node(primary).table.get_counts().total;
+      if (filter.lease.is_serving && filter.table.get_counts().total + kSessionsPerSecond < session_count) ++lagging_ms;
+    }
+    lagging_ms_max = std::max(lagging_ms_max, lagging_ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(lagging_ms_max, 1000), "lagging_ms_max");
+}
+
 TEST_F(KnownIssueTest, FullNarrowLinkKeepsEveryFilterReady) {
   cluster.link_delay = 4ms;
   start_cluster();

@@ -16,6 +16,12 @@ constexpr NodeId kVoterCount = 3;
 constexpr NodeId kLastFilter = 4;
 constexpr size_t kStoredCount = 10;
 
+/// run_until evaluates its condition again after it has held, but a request is returned only once.
+bool wait_for_image_request(TestCluster& cluster, Replica& replica, Duration timeout) {
+  bool is_requested = false;
+  return cluster.run_until([&] { return is_requested = is_requested || replica.take_image_request(); }, timeout);
+}
+
 class SiteDataTest : public testing::Test {
  protected:
   struct Disk {
@@ -200,21 +206,19 @@ TEST_F(OutdatedImagesTest, VolumeThatReturnsAfterAForcedRecoveryKeepsItsSessions
   EXPECT_EQ(session_count, kStoredCount);
 }
 
-// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
 TEST_F(OutdatedImagesTest, LargeImageThatReturnsAfterAForcedRecoveryKeepsItsSessions) {
   cluster.run_for(1s);
   ASSERT_EQ(cluster.run_request(1, &Replica::force_recovery).outcome, RequestOutcome::kSucceeded);
   expect_state(0, {0});
   start_node(0, {.rules = disks.at(0).rules, .last_insert = disks.at(0).last_insert});
   Replica& replica = cluster.get_node(0).replica;
-  replica.defer_image();  // As for an image of 64 MiB or more.
-  if (cluster.run_until([&] { return replica.take_image_request(); })) {
-    for (const SharedBytes& record : disks.at(0).image) ASSERT_TRUE(replica.restore_record(*record));
-  }
+  replica.defer_image(*disks.at(0).image.front());  // As for an image of 64 MiB or more.
+  ASSERT_TRUE(wait_for_image_request(cluster, replica, 5s));
+  for (const SharedBytes& record : disks.at(0).image) ASSERT_TRUE(replica.restore_record(*record));
   cluster.run_for(2s);
   ASSERT_TRUE(cluster.run_until([this] { return cluster.are_all_ready(); }));
   const uint64_t session_count = cluster.get_node(kLastFilter).table.get_counts().total;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(session_count, kStoredCount), "session_count");
+  EXPECT_EQ(session_count, kStoredCount);
 }
 
 // A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
@@ -347,19 +351,22 @@ TEST(TwoVoterDataTest, VoterReturnsToItsImageAfterTheLossOfItsOnlyDonor) {
   EXPECT_EQ(cluster.get_node(2).table.get_counts().total, kStoredCount);
 }
 
-TEST(TwoVoterDataTest, VoterKeepsAPartialSnapshotThatExceedsItsImage) {
+TEST(TwoVoterDataTest, VoterKeepsBothItsImageAndAPartialSnapshot) {
   TestCluster cluster{2, 1};
   std::array<std::vector<SharedBytes>, 2> images;
   ASSERT_NO_FATAL_FAILURE(restart_from_unequal_images(cluster, 800, images));
   cluster.get_node(1).part_transmission_time = 100ms;
   TestNode& voter = cluster.get_node(0);
   ASSERT_TRUE(cluster.run_until([&] { return voter.table.get_counts().total > kStoredCount; }));
-  ASSERT_LT(voter.table.get_counts().total, 800);
+  const uint64_t loaded_count = voter.table.get_counts().total;
+  ASSERT_LT(loaded_count, 800);
   cluster.options.stored_rules.reset();
   cluster.start_node(1);
-  cluster.run_for(500ms);
-  EXPECT_FALSE(voter.replica.take_image_request());
-  EXPECT_GT(voter.table.get_counts().total, kStoredCount);
+  ASSERT_TRUE(wait_for_image_request(cluster, voter.replica, 500ms));
+  for (const SharedBytes& record : images[0]) ASSERT_TRUE(voter.replica.restore_record(*record));
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.are_all_ready(); }));
+  // The image also has sessions in the partitions that the snapshot did not reach.
+  EXPECT_GT(cluster.get_node(2).table.get_counts().total, loaded_count);
 }
 
 /// A tracker is added, and all other nodes return with disks from before that.
