@@ -114,6 +114,8 @@ class PrefixCollector {
       has_heading_ = true;
       return;
     }
+    if (entry == columns.end() && line.starts_with('/'))
+      throw Error(R"({} has no IP address; start a comment with "#" or ";")", quote_value(line));
     if (entry == columns.end()) return add_entry(columns[0]);  // It throws.
     if (std::any_of(entry + 1, columns.end(), resembles_address)) {
       if (!is_first_last_length(columns))

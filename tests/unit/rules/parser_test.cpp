@@ -210,5 +210,10 @@ TEST(Formatter, KeepsTheWeakQuotaAdjustable) {
   EXPECT_EQ(parse_rules(format_rules(spec), "a.toml").limits.at(kDefaultLimitsName).max_weak_sessions, 5000);
 }
 
+TEST(Formatter, NamesALineThatIsACommentOfAnotherSyntax) {
+  EXPECT_THAT([] { parse_prefix_list("// exported today\n192.0.2.1\n", "list"); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("// exported today")));
+}
+
 }  // namespace
 }  // namespace seawall::rules
