@@ -60,7 +60,10 @@ struct TestTracker {
       add_session(confirmation.key, confirmation.level);
     }
   }
-  void mirror_packet(const PacketSpec& spec) { mirror_datagrams(std::array{ByteView(build_datagram(spec))}); }
+  void mirror_packet(const PacketSpec& spec) {
+    last_datagram = build_datagram(spec);
+    mirror_datagrams(std::array{ByteView(last_datagram)});
+  }
   void mirror_udp(const SessionKey& key, bool is_outbound, std::string_view payload) {
     mirror_packet(make_packet(key, is_outbound, parse_payload(payload)));
   }
@@ -90,6 +93,7 @@ struct TestTracker {
   MirrorIntake intake{table, address_index, counters};
   Confirmer confirmer;
   std::vector<Confirmation> confirmations;
+  Bytes last_datagram;  ///< The ProbeReplyCollector refers to it until take_replies.
   Instant now{100s};
   bool is_late = false;
   bool establishes = true;  ///< False imitates a primary that refuses every insert.
