@@ -9,7 +9,7 @@ from local_cluster import REPOSITORY, run_seawall, wait_until
 def test_init_gives_each_site_a_voter_and_each_router_its_own_packets(tmp_path):
     manual = (REPOSITORY / "docs/sites.md").read_text()
     hosts = re.findall(r"^\S+@\S+ +(?:tracker|filter) .*\n", manual, re.MULTILINE)
-    (tmp_path / "hosts.txt").write_text("".join([hosts[0], "tracker-4@East tracker 192.0.2.12\n", *hosts[1:]]))
+    (tmp_path / "hosts.txt").write_text("".join([hosts[0], "tracker-9@East tracker 192.0.2.19\n", *hosts[1:]]))
     run_seawall(
         *("init", tmp_path / "site", "--hosts", tmp_path / "hosts.txt", "--protect=2001:db8:5ea::/48"),
         *("--next-hop=192.0.2.1:4789", "--router=192.0.2.1@east", "--router=198.51.100.1@west"),
