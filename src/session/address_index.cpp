@@ -203,6 +203,7 @@ void AddressIndex::set_clock(const ExpiryClock& clock) {
 }
 
 void AddressIndex::end_sessions(const ExpiryClock& clock) {
+  const std::scoped_lock lock(update_mutex_);  // The pass would overwrite a cell that apply_updates stores beside it.
   for (Bucket& bucket : buckets_) {
     for (std::atomic<uint64_t>& cell : bucket.cells) {
       const uint64_t stored = cell.load(std::memory_order_relaxed);

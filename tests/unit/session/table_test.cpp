@@ -238,6 +238,24 @@ TEST(AddressIndexTest, KeepsThePairsOfUnconfirmedSessionsDuringAReload) {
   }
 }
 
+TEST(AddressIndexTest, EndingTheSessionsLosesNoUpdateOfASecondThread) {
+  constexpr uint32_t kPairCount = 1000;
+  const Address server = Address::from_ipv4(1);
+  for (int round = 0; round < 50; ++round) {
+    AddressIndex index(2 * size_t{kPairCount}, {1}, true);
+    std::jthread builder([&] {
+      for (uint32_t remote = 0; remote < kPairCount; ++remote) {
+        index.insert(index.hash_pair(Address::from_ipv4(remote), server), PairLevel::kStrong, {100});
+      }
+    });
+    for (int pass = 0; pass < 50; ++pass) index.end_sessions({});
+    builder.join();
+    for (uint32_t remote = 0; remote < kPairCount; ++remote) {
+      ASSERT_EQ(index.find(Address::from_ipv4(remote), server), PairLevel::kStrong) << remote;
+    }
+  }
+}
+
 TEST(AddressIndexTest, MeetsItsStatedErrorRatesWhenFull) {
   constexpr uint32_t kPairCount = 200'000;
   constexpr uint32_t kProbeCount = 4'000'000;
