@@ -544,6 +544,7 @@ TEST(SplitFragments, StayHeldWhenAFilterRestarts) {
   FragmentSite site(2);
   site.add_session(flow);
   site.advance_time(2050ms);
+  std::destroy_at(&site.nodes[1].exchange);
   std::construct_at(&site.nodes[1].exchange, site.nodes[1].test.state.fragment_buffer);
   site.send_fragment(build_fragments(flow, 1)[0]);
   site.advance_time(1500ms);
