@@ -5,7 +5,7 @@
 #include <sodium.h>
 
 #include <array>
-#include <cstring>
+#include <cstddef>
 #include <memory>
 #include <vector>
 
@@ -36,20 +36,19 @@ constexpr uint32_t kPriority = 1000;
 constexpr uint32_t kHandle = 0x5ea;
 constexpr uint32_t kOnlyIndex = 0;
 
+// Each `sz` excludes its structure's indeterminate padding, because libbpf returns EINVAL unless that is zero.
+
 bpf_tc_hook find_hook(const std::string& device) {
   const std::optional<NetworkInterface> interface = find_network_interface(device);
   if (!interface) throw Error("there is no interface '{}'; `tunnels create` adds the tunnel `trackers`", device);
   libbpf_set_print(nullptr);  // It would log expected results, such as a missing filter.
-  return {.sz = sizeof(bpf_tc_hook), .ifindex = static_cast<int>(interface->index), .attach_point = BPF_TC_EGRESS};
+  return {.sz = offsetof(bpf_tc_hook, parent) + sizeof(__u32),
+          .ifindex = static_cast<int>(interface->index),
+          .attach_point = BPF_TC_EGRESS};
 }
 
 bpf_tc_opts make_filter_options() {
-  bpf_tc_opts options;
-  std::memset(&options, 0, sizeof(options));  // libbpf requires zero padding.
-  options.sz = sizeof(options);
-  options.handle = kHandle;
-  options.priority = kPriority;
-  return options;
+  return {.sz = offsetof(bpf_tc_opts, priority) + sizeof(__u32), .handle = kHandle, .priority = kPriority};
 }
 
 /// Returns nothing if `hook` has no thinner.
