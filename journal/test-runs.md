@@ -303,3 +303,45 @@ passing comparisons, the waits that used over 30% of their timeout, and the lab'
 | `slow-filter` failed in every run | [Three defects of the product](withdrawals.md#on-a-slower-processor) |
 | Scenarios, admission cases and two interoperability tests failed in bursts | The host took 15 to 50% of the CPU time while other jobs saturated the machine, with stalls of up to 6.5 s. Check the column `st` of `vmstat` first. |
 | A pause of 25 ms for one node after another, to expose a read that follows an asynchronous write | 22 of 22 runs of eleven files passed |
+
+## Sanitizer and fuzzer runs on 7d647803
+
+The runs shared 8 to 10 cores with other jobs, at a load average of 100 to 370 on 32 cores. `scripts/sanitize` did not run as a whole: its steps ran separately,
+each file of system tests with a limit of 4 or 5 minutes, and with `log_path` set for every process. Steal time was not recorded for each test.
+
+| Tests | ASan, UBSan | TSan |
+|---|---|---|
+| Unit tests | 1,926 passed: every program except `lab_test` and `simulation_test`. `*MillionBlindAttempts.*` was left out. | 533 passed: `io`, `node`, `session`, `attacks` and 132 tests of `filter` |
+| Simulator | 8 seeds passed | Not run |
+| System and interoperability tests | 61 of 101 files, of which 8 reached the limit: 358 passed, 9 failed, 4 expected failures | 22 files, of which 6 reached the limit: 115 passed, 19 failed, 3 expected failures |
+| The lab's scenarios, included above | `warm_restarts` passed; `smoke` was invalid | `smoke` and `chaos` failed |
+| Nine files on 88d9df27, with a limit of 100 s that five reached | Not run | 45 passed, none failed, no report |
+
+The independent check, the benchmarks, the package, the upgrades and the other scenarios did not run.
+
+| Finding | Result |
+|---|---|
+| A data race in the address index | [Fixed](bugs/sanitize-2-index-pass-overwrites-updates.md). It caused 2 of the failures under TSan. |
+| Uninitialized padding passed to libbpf | [Fixed](bugs/sanitize-3-thinner-passes-padding-to-libbpf.md). It caused at least 4 of them. |
+| A use after free in the tracker's test fixture | [Fixed](bugs/sanitize-1-tracker-fixture-frees-its-datagram.md) |
+| A leak in `SplitFragments.StayHeldWhenAFilterRestarts`, which constructed an object over a live one | Fixed in the test |
+
+The other failures came with no sanitizer report. They are timeouts, missed rates and lost packets, as a lack of CPU time would cause, but none was traced.
+
+| Build | Files with such failures |
+|---|---|
+| Both | `test_fragments`, `test_query_cache`, `test_source_limits`, `test_thinned_mirror`, `test_scenarios` |
+| ASan | `test_history_gaps`, `test_operator_tasks`, `test_protection_evidence`, `test_secrets` |
+| TSan | `test_admin_api`, `test_attacks`, `test_query_challenge`, `test_upstream` |
+
+On 88d9df27 and 8 cores, `chaos` again dropped packets of sessions under TSan, while the lab was below its load; it passed without a sanitizer. After the fix of the
+race, its two cases passed in two runs under TSan and failed in a third, without a report; that run's output was not kept.
+
+Each of the 24 fuzz targets ran for 120 s, 22.7 million inputs in all. To save build time, most of `src/io` and `src/node` had no coverage instrumentation in
+that run. `scripts/fuzz 45` then passed on d73db1df, with another 21.4 million. The slowest targets, `session_file`, `rule_change` and `query_reply`, ran only
+11,000 to 40,000 inputs each. No target found a defect of the product.
+
+| Finding | Result |
+|---|---|
+| libmaxminddb 1.7.1 leaked 4.6 KB for 18 of 325,824 files. Its stack has no symbols; damaged metadata in `MMDB_open` is the presumed cause. | The caller has no pointer to free. `geo_database` now keeps the metadata valid, and leaks nothing. |
+| A damaged capture can give a packet a negative time | Not changed; the first version of the target asserted otherwise |
