@@ -17,3 +17,6 @@ would delay every packet by 1.6 s in a lasting overload, instead of 0.4 s.
 The alert test's `overflow_sockets` needs 600 MB instead of 240 MB to overflow a paused filter.
 
 **Cost:** The queue of a paused filter can take 512 MiB per worker, also before its first fast flood.
+
+**A regression of that fix,** found by a model tester: after a pause of 0.7 s with a BFD interval of 300 ms, the buffer was reduced below its content, and the running filter dropped 9,296 to 22,424 packets of sessions.
+It now keeps a capacity of 1.5 times its content. `ReducesItsReceiveBufferAtAnOldBacklogButKeepsRoomForInput` fails without that, and again checks that the socket gets the sizer's result.

@@ -36,7 +36,10 @@ void SocketQueue::resize_buffer(size_t read_byte_count, Backlog backlog, Instant
   const std::unique_lock lock(sizer_mutex_, std::try_to_lock);
   if (!lock) return;
   if (const auto size = buffer_sizer_->record_read(read_byte_count, backlog, now)) {
-    set_buffer_size(socket_, SO_RCVBUFFORCE, SO_RCVBUF, *size);
+    // A capacity below the content would drop all input. The kernel doubles this size, and releases a quarter late.
+    const Usage usage = read_usage();
+    const size_t size_min = std::min(usage.size * 3 / 4, usage.capacity / 2);
+    set_buffer_size(socket_, SO_RCVBUFFORCE, SO_RCVBUF, std::max(*size, size_min));
   }
 }
 

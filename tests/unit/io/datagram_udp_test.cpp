@@ -6,6 +6,7 @@
 
 #include <map>
 #include <random>
+#include <thread>
 
 #include "base/error.h"
 #include "io/datagram/datagram_pacer.h"
@@ -75,6 +76,20 @@ TEST(SocketQueue, HasItsLargestReceiveBufferBeforeTheFirstRead) {
   for (int count = 0; count < 6; ++count) sender->send(std::array{ByteView(payload)}, queue->read_local_endpoint());
   EXPECT_EQ(queue->read_drop_count(), 0);
   EXPECT_EQ(queue->read_buffer_size(), 4 * kSize);
+}
+
+TEST(SocketQueue, ReducesItsReceiveBufferAtAnOldBacklogButKeepsRoomForInput) {
+  constexpr size_t kSizeMax = 65'536;
+  const auto queue = bind_udp_socket({.local = kLoopback, .buffer_bytes = 2048, .buffer_bytes_max = kSizeMax});
+  const auto sender = open_udp_port({kLoopback});
+  const Bytes payload(1);
+  for (int count = 0; count < 80; ++count) sender->send(std::array{ByteView(payload)}, queue->read_local_endpoint());
+  std::this_thread::sleep_for(ReceiveBufferSizer::kBacklogAgeMax + 10ms);
+  ReceiveBatch batch(0);
+  queue->read_packets(batch, read_clock());
+  EXPECT_LT(queue->read_buffer_size(), kSizeMax);
+  sender->send(std::array{ByteView(payload)}, queue->read_local_endpoint());
+  EXPECT_EQ(queue->read_drop_count(), 0);
 }
 
 class UdpPortTest : public testing::TestWithParam<std::tuple<bool, bool>> {
