@@ -22,8 +22,8 @@ class DelayDetector {
     delay_start_ = delay_ > kDelayMax ? std::optional(delay_start_.value_or(receive_time)) : std::nullopt;
   }
 
-  /// Returns how much longer than the baseline the last message took.
-  Duration get_delay() const { return delay_; }
+  /// Returns how much longer than the baseline the last message took, or zero up to kDelayMax, which may be drift.
+  Duration get_delay() const { return is_delayed() ? delay_ : Duration{}; }
 
   /// Returns whether the last message took kDelayMax longer than the baseline.
   bool is_delayed() const { return delay_start_.has_value(); }

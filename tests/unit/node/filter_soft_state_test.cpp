@@ -70,6 +70,11 @@ TEST(FilterSoftState, DatesAProbeReplyByItsTrackersClock) {
   soft_state.handle_message(3, SourceReportTime{Instant(1s)}, context);
   soft_state.handle_message(3, ProbeReplyList{{reply}}, context);
   EXPECT_EQ(slot->get_reply_time(), context.now) << "after a reboot of the tracker's host";
+
+  context.now += 1s + 60ms;
+  soft_state.handle_message(3, SourceReportTime{Instant(2s)}, context);
+  soft_state.handle_message(3, ProbeReplyList{{reply}}, context);
+  EXPECT_EQ(slot->get_reply_time(), context.now) << "after a drift of the clocks, which is no delay";
 }
 
 /// Returns the soft state's timeout 2 s after a route change, beside a busy worker and `other_count` other filters.
