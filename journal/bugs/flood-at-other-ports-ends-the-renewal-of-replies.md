@@ -17,4 +17,4 @@ is answered at any port. Both sizes now give 30 of 30. Keeping the entry for 31 
 
 **Test:** `QueryCache.AcceptsItsCookiesAfterFloodsAtOtherPorts` failed before the fix.
 
-**Cost:** About 400 bytes more for each of a worker's up to 4,096 renewals. Beyond that count, a new port gets none.
+**Cost:** About 400 bytes more for each of a worker's renewals. A model tester showed that their first limit, 4,096, left a flood without a renewal after short floods at 4,600 ports. The limit is now the cache's 16,384 slots; see `AcceptsItsCookiesAfterAFloodThatFollowsFloodsAtOtherPorts`.

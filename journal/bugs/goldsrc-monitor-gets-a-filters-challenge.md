@@ -22,3 +22,5 @@ Both sizes now get every reply.
 
 **Still open:** Once a flow's rate times the filter count exceeds about 680 per second, the service has the highest load level, at which a filter records no flows. Below 20 per second, that needs over 34 filters.
 At 64 filters and 15 per second, 35 of 375 requests get the reply in the unit test. `AnswersAFastMonitorAtOneOf64Filters` is marked as expected to fail.
+
+**Undone:** A model tester sent one fixed flow to each of 8 filters: 7 and 9 of 30 joins succeeded with the fix, and 30 without it. Lost joins are worse than a monitor's challenges, so the bug is open, and its test is expected to fail.

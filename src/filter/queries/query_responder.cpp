@@ -112,11 +112,9 @@ bool QueryResponder::try_answer_at_port(Candidate& candidate, bool is_contended)
   if (load.exceeds_rate) port->offered_queries.spend_until(now + kBucketSecond);
   const bool is_flooded = add_offered_query(candidate, *port, flood_rate, is_busy);
   if (is_flooded || load.may_exceed_rate) send_due_probes(candidate, *port, is_contended, has_own_flood_rate);
-  const std::optional<Reason> reason =
-      !is_flooded && load.may_exceed_rate
-          ? answer_unrefused_query(candidate, *port, load.is_same_query)
-          : answer_query(candidate, *port, is_flooded ? FloodState::kCertain : FloodState::kNone);
-  if (reason) {
+  if (const std::optional<Reason> reason = !is_flooded && load.may_exceed_rate
+                                               ? answer_unrefused_query(candidate, *port, load.is_same_query)
+                                               : answer_query(candidate, *port, is_flooded)) {
     candidate.reason = *reason;
     return true;
   }
@@ -144,7 +142,7 @@ bool QueryResponder::try_answer_verified_query(Candidate& candidate) {
     return false;
   }
   FloodedPort port{};  // The limits on a verified query depend on no state of its port.
-  const std::optional<Reason> reason = answer_query(candidate, port, FloodState::kNone);
+  const std::optional<Reason> reason = answer_query(candidate, port, /*is_flooded=*/false);
   if (reason) candidate.reason = *reason;
   return reason.has_value();
 }
@@ -266,7 +264,7 @@ void QueryResponder::record_renewal(const Candidate& candidate, FloodedPort& por
   if (now_ < port.next_renewal_record_time.load(std::memory_order_relaxed)) return;
   port.next_renewal_record_time.store(now_ + kRenewalRecordInterval, std::memory_order_relaxed);
   const Endpoint server = get_server(*candidate.packet);
-  if (renewals_.size() >= FloodedPortTable::kPortCount && !renewals_.contains(server)) return;
+  if (renewals_.size() >= ReplyCache::kSlotCount && !renewals_.contains(server)) return;
   Renewal& renewal = renewals_[server];
   renewal.next_hop = next_hop_;
   renewal.flow_hash = candidate.flow_hash;
@@ -313,9 +311,7 @@ void QueryResponder::renew_replies(absl::FunctionRef<void(const Endpoint&)> send
   }
 }
 
-std::optional<Reason> QueryResponder::answer_query(const Candidate& candidate, FloodedPort& port,
-                                                   FloodState flood_state) {
-  const bool is_flooded = flood_state != FloodState::kNone;
+std::optional<Reason> QueryResponder::answer_query(const Candidate& candidate, FloodedPort& port, bool is_flooded) {
   const Packet& packet = *candidate.packet;
   const ByteView payload = packet.get_payload();
   if (const std::optional<ByteView> session_id = match_gamespy4_handshake(payload); session_id && is_flooded) {
@@ -344,7 +340,6 @@ std::optional<Reason> QueryResponder::answer_query(const Candidate& candidate, F
     }
     if (reason == Reason::kAnswered || !is_a2s || is_verified) return reason;
     // Not every client answers a challenge that the server itself would not send.
-    if (flood_state == FloodState::kPossible && !needs_cookie) return reason;
     if (!reason && has_a2s_cookie && may_have_server_cookie(candidate, port)) return std::nullopt;
     if (!reason && !exceeds_server_limit(candidate) && (!needs_cookie || may_need_server_cookie(candidate))) {
       return std::nullopt;
@@ -363,8 +358,7 @@ std::optional<Reason> QueryResponder::answer_unrefused_query(const Candidate& ca
   // one from a filter.
   const Packet& packet = *candidate.packet;
   const bool needs_server = is_a2s_request(packet) && (!is_same_query || read_a2s_cookie(packet) != 0);
-  const std::optional<Reason> reason =
-      answer_query(candidate, port, needs_server ? FloodState::kNone : FloodState::kPossible);
+  const std::optional<Reason> reason = answer_query(candidate, port, /*is_flooded=*/!needs_server);
   return reason == Reason::kReflectionLimit ? std::nullopt : reason;
 }
 

@@ -85,12 +85,6 @@ class QueryResponder {
     bool is_same_query = false;    ///< The query equals the last one of its flow.
   };
 
-  enum class FloodState : uint8_t {
-    kNone,      ///< Only a query with a filter's cookie is answered.
-    kPossible,  ///< PortLoad::may_exceed_rate: a query is challenged only if the server would challenge it.
-    kCertain,
-  };
-
   /// What a probe needs if no query causes it.
   struct Renewal {
     /// Sets `datagram` to the headers of `query`, which is in `query_datagram`.
@@ -124,7 +118,7 @@ class QueryResponder {
   /// Makes renew_replies probe `port` for as long as a cookie from now is valid.
   void record_renewal(const Candidate& candidate, FloodedPort& port);
   /// Returns the reason of the query, or nothing if the cache cannot answer it.
-  std::optional<Reason> answer_query(const Candidate& candidate, FloodedPort& port, FloodState flood_state);
+  std::optional<Reason> answer_query(const Candidate& candidate, FloodedPort& port, bool is_flooded);
   /// The same for a port that only may be flooded. It refuses no query, because an honest monitor looks the same.
   std::optional<Reason> answer_unrefused_query(const Candidate& candidate, FloodedPort& port, bool is_same_query);
   /// Returns whether the server knows the cookie of the A2S request, which is not from a filter, or may know it.
@@ -155,7 +149,7 @@ class QueryResponder {
   std::deque<GeneratedPacket> packets_;
   size_t packet_count_ = 0;
   size_t completed_count_ = 0;
-  std::map<Endpoint, Renewal> renewals_;                          ///< By server. At most FloodedPortTable::kPortCount.
+  std::map<Endpoint, Renewal> renewals_;                          ///< By server. At most ReplyCache::kSlotCount.
   std::vector<std::pair<Renewal*, const Packet*>> new_renewals_;  ///< They lack their datagram.
   Instant next_renewal_time_;
   Counter probe_count_;
