@@ -24,4 +24,5 @@ because their service is quiet now share a quarter of the server's limit. Beyond
 
 **Test:** `FloodOfLargeDatagrams.AtManyServicesLeavesARunningFlow` and `FloodOfSmallDatagrams.AtManyQuietServicesLeavesARunningFlow`.
 
-**Cost:** 128 KiB per filter. Under such a flood, a fragmented first attempt at another quiet port of the address competes with the flood, as it did before.
+**Cost:** 128 KiB per filter. Under such a flood, a fragmented first attempt at another quiet port of the address competes with the flood. A model tester measured that as a regression: 30 to 70% of them complete, against all before.
+The fix stays, because it protects players who are in a game. `AtManyQuietServicesLeavesFirstAttemptsAtAnother` is expected to fail.

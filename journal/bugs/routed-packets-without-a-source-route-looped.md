@@ -13,4 +13,4 @@ A first version used that later rule on every such link; the tester showed that 
 
 **Test.** `test_a_routed_filter_returns_a_packet_without_a_route_to_its_source` fails without the fix. The tester's case delivers 120 of 120.
 
-**Cost.** None. On a link that servers and routed filters share, a packet with no route to either address still loops until its TTL ends.
+**Cost.** None. On a link that servers and routed filters share, a packet with no route to either address still loops until its TTL ends, and one whose source has a blackhole route is dropped.

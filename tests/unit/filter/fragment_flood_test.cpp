@@ -286,6 +286,27 @@ TEST(FloodOfSmallDatagrams, AtManyQuietServicesLeavesARunningFlow) {
   EXPECT_EQ(site.count_complete_datagrams(running.source), 161);
 }
 
+// A known issue of the README: quiet services share a quarter of the limit, even if no running flow needs the rest.
+TEST(FloodOfSmallDatagrams, AtManyQuietServicesLeavesFirstAttemptsAtAnother) {
+  std::string services;
+  for (int port = 4000; port <= 4500; port += 2) services += "'udp/" + std::to_string(port) + "',";
+  FragmentSite site(1, "[[protected]]\nprefix = '198.18.0.0/16'\nservices = [" + services + "]");
+  const auto send_datagram = [&](const Address& source, uint16_t port, uint32_t number, size_t fragment_count) {
+    site.send_fragments(build_fragments(make_udp(source, 1024, make_wide_server(0), port), number, fragment_count, 64));
+  };
+  size_t complete_count = 0;
+  for (uint32_t number = 1; number <= 8000; ++number, site.advance_time(1ms)) {
+    send_datagram(make_spoofed_address(number), 4000, number, 8);
+    if (number % 4 != 0) send_datagram(make_spoofed_address(10'000 + number), 4002 + 2 * (number % 127), number, 5);
+    if (number % 200 != 1) continue;
+    const Address client = Address::from_ipv4(0x6200'0000 + number);
+    send_datagram(client, 4500, number, 2);
+    complete_count += site.count_complete_datagrams(client);
+  }
+  EXPECT_GT(complete_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(complete_count, 40), "complete_count");
+}
+
 TEST(FloodOfLaterFragments, LeavesAnAllowedSourceWhoseFirstFragmentArrivesLast) {
   FragmentSite site(1, "[[rule]]\naction = 'allow'\nsource = '98.0.0.1'");
   site.nodes[0].test.context.overload_level = OverloadLevel::kModerate;
