@@ -17,3 +17,6 @@ may be the delayed one. A voter that is far from both others is not current, so 
 **Test:** `SiteWithADelayedLinkToThePrimaryKeepsItsJoins`, and `SiteWithDelayedLinksToBothOthersCausesNoViewChange` for the opposite mistake.
 
 **Cost:** One view change.
+
+**A regression of that fix,** found by a model tester: with the third voter drained, the two others handed over to each other up to every 1.8 s, because the successor itself counted as the late voter.
+A delay of the link to the successor now causes no handover. `DelayedLinkBesideADrainedVoterCausesNoViewChange` fails without that, and the tester's case has 0 handovers instead of 8.

@@ -57,8 +57,10 @@ bool Primary::is_better_connected(NodeId backup) const {
   if (!local_.summary.is_current && peers_.get_peer(backup).summary.is_current) return true;
   const SiteHealth& site = peers_.get_peer(backup).site;
   const auto is_heard_only_there = [&](NodeId voter) {
+    // A delay of the link to `backup` itself is the same from its side.
+    const bool is_usable = voter == backup ? peers_.can_fetch_from(voter) : peers_.is_answering(voter);
     const bool has_link_failed =
-        !peers_.is_reachable(voter) || (!peers_.is_answering(voter) && peers_.get_peer(voter).summary.is_current);
+        !peers_.is_reachable(voter) || (!is_usable && peers_.get_peer(voter).summary.is_current);
     return !peers_.get_sites().is_local(voter) && has_link_failed && site.usable_trackers.test(voter);
   };
   return std::ranges::any_of(peers_.get_voters(), is_heard_only_there) &&

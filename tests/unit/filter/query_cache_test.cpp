@@ -616,15 +616,17 @@ TEST(QueryCache, SendsAMonitorNoChallengeThatTheServerWouldNotSend) {
 }
 
 TEST(QueryCache, AcceptsItsCookiesAfterAFloodThatFollowsFloodsAtOtherPorts) {
-  QuerySite site("[[server]]\naddress = '203.0.113.10'\nservices = ['udp/27015', 'udp/30000-50000:quake3']");
+  QuerySite site("[[protected]]\nprefix = '198.18.0.0/16'\nservices = ['udp/27015:goldsrc']");
   const Duration flood_interval = std::exchange(site.flood_interval, 1us);
-  site.is_server_running = false;
-  for (site.server.port = 30'000; site.server.port < 38'000; ++site.server.port) {
-    site.send_flood(kGetInfo, 12us);
-    site.context.now += 2ms;
+  const Address address = site.server.address;
+  site.has_a2s_challenge = false;
+  for (uint32_t index = 0; index < 5000; ++index) {
+    site.server.address = Address::from_ipv4(0xc612'0001 + index);
+    for (int burst_index = 0; burst_index < 2; ++burst_index, site.context.now += 2ms) {
+      site.send_flood(kInfoRequest, 20us);
+    }
   }
-  site.server.port = kGamePort;
-  site.is_server_running = true;
+  site.server.address = address;
   site.flood_interval = flood_interval;
   site.run_idle(2s);
   site.send_flood(kHandshake, 2500ms);

@@ -199,6 +199,22 @@ TEST_F(FlowControlTest, SiteWithDelayedLinksToBothOthersCausesNoViewChange) {
   EXPECT_EQ(count_resignations(6s), 0);
 }
 
+TEST_F(FlowControlTest, DelayedLinkBesideADrainedVoterCausesNoViewChange) {
+  for (const Duration delay : {50ms, 70ms, 200ms}) {
+    SCOPED_TRACE(delay / 1ms);
+    cluster.nodes.clear();
+    start_three_sites(1000);
+    const NodeId primary = cluster.get_primary();
+    const NodeId drained = (primary + 2) % 3;
+    cluster.run_request(drained, [](Replica& replica, RequestId request, Instant now) {
+      replica.start_drain(request, /*is_forced=*/false, now);
+    });
+    ASSERT_NE(cluster.get_node(drained).get_status().health, Health::kReady);
+    delay_site_links({primary, (primary + 1) % 3}, delay);
+    EXPECT_EQ(count_resignations(6s), 0);
+  }
+}
+
 TEST_F(FlowControlTest, PrimaryWithDelayedLinksHandsOverOnce) {
   for (Duration delay = 36ms; delay <= 66ms; delay += 3ms) {
     SCOPED_TRACE(delay / 1ms);
