@@ -66,6 +66,19 @@ def test_a_small_rotating_url_stops_no_update_of_a_shrinking_list(cluster, feed)
     assert get_feed_state(cluster)["prefix_count"] == 72
 
 
+def test_a_small_rotating_url_that_shrinks_stops_no_update(cluster, feed, request):
+    with run_feed_server() as other_feed:
+        other_feed.body = "192.0.2.1\n192.0.2.3\n192.0.2.5\n"
+        push_feed(cluster, f'url = ["{feed.url}", "{other_feed.url}"]')
+        feed.body, other_feed.body = format_hosts(110), "192.0.2.7\n"
+        result = cluster.run("rules", "update-list", "feed", expected_exit_code=None)
+    assert result.returncode == 0 or "url 2 of the list feed shrinks" in result.stderr, result.stderr
+
+    reason = "max_change_percent applies to a URL of any recorded size"
+    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason))
+    assert get_feed_state(cluster)["prefix_count"] == 111
+
+
 @pytest.mark.parametrize("message", ["203.0.113.9\n", "203.0.113.9\n203.0.113.9\n", "203.0.113.9\n2001:db8:7::9\n"])
 def test_a_bare_address_at_one_of_two_urls_needs_confirmation(cluster, feed, message):
     expected_count = 400 + len(set(message.split()))

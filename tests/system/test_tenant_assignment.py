@@ -1,19 +1,24 @@
 """Which sessions a tenant sees of those that are not in the table when its assignment scans it."""
 
+import http.client
+import json
 import os
 import signal
 import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
 import pytest
 from customer_site import CustomerSite, describe_server
 from local_cluster import LocalCluster, pause_process, wait_until
+from mock_panel import run_mock_panel
 from packets import encapsulate
 from probe_network import ACK, CLIENT, SERVER, SERVER_PORT, SYN, Network, build_tcp_packet
+from test_pterodactyl import sync_panel
 from test_sessions import HEADER
 
 SESSIONS_PATH = "servers/game/sessions"
@@ -181,3 +186,75 @@ def test_an_added_port_and_a_restore_hide_no_own_player(site: CustomerSite, tmp_
     cluster.run("sessions", "import", tmp_path / "sessions.csv")
     wait_until(lambda: list_clients(site))
     assert list_clients(site, site.create_token("red")) == clients
+
+
+def test_a_raised_timeout_hides_no_own_player(site: CustomerSite, request: pytest.FixtureRequest) -> None:
+    cluster = site.cluster
+    with Network(cluster) as network:
+        network.establish_session(40000)
+    token = site.create_token("red")
+    clients = wait_until(lambda: list_clients(site, token))
+    policy = (cluster.directory / "rules.toml").read_text().replace("version = 1\n", "", 1)
+    assert 'tcp = "15m"' in policy
+    cluster.push_rules(policy.replace('tcp = "15m"', 'tcp = "1h"'))
+    assert list_clients(site) == clients
+
+    reason = "active_until is compared with a stamp that is computed from the raised timeout"
+    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=False, reason=reason))
+    assert list_clients(site, token) == clients
+
+
+def test_a_disconnection_during_an_assignment_hides_no_later_session(
+    site: CustomerSite, tmp_path: Path, request: pytest.FixtureRequest
+) -> None:
+    cluster = site.cluster
+    token = site.create_token("green")
+    pid = cluster.processes["filter-1"].pid
+    body = json.dumps({"put": [describe_game_server("green")]})
+    version = cluster.get_nodes()["filter-2"]["rule_version"]
+    pause_process(pid)  # The reply waits for filter-1.
+    try:
+        with closing(http.client.HTTPConnection(site.nodes["filter-2"]["admin_address"], timeout=60)) as connection:
+            connection.request("POST", "/v1/servers?confirm=1", body, {"Authorization": f"Bearer {site.admin_token}"})
+            wait_until(lambda: site.fetch_json("status", node="filter-2")["rule_version"] > version)
+        time.sleep(0.1)  # filter-2 detects the disconnection.
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    cluster.wait_until_ready()
+    assert site.fetch_json("servers/game", token, node="filter-2")["tenant"] == "green"
+    time.sleep(2)  # An uninterrupted request replies within 1.65 s.
+    import_player(site, tmp_path / "sessions.csv", format_export_line())
+
+    reason = "the disconnection cancels the scan of an assignment that becomes active"
+    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=False, reason=reason))
+    assert list_clients(site, token) == {"203.0.113.9:1000"}
+
+
+def test_a_repeated_sync_records_the_scan_that_an_assignment_lacks(
+    site: CustomerSite, tmp_path: Path, request: pytest.FixtureRequest
+) -> None:
+    cluster = site.cluster
+    site.fetch_json("servers/game?confirm=1", method="DELETE")
+    with run_mock_panel() as panel:
+        panel.put_server(1, f"{SERVER}:{SERVER_PORT}", user=7)
+        sync_panel(cluster, panel)
+        history = cluster.run_json("rules", "history")["versions"]
+        assert history[0]["summary"] == 'recorded earlier sessions of "00000001.panel"'
+        # The assignment's own version is what an interrupted sync leaves.
+        (cluster.directory / "rules.toml").write_text(cluster.run("rules", "show", history[1]["version"]).stdout)
+        cluster.stop_nodes(*site.nodes)
+        cluster.restore()
+        site = CustomerSite(cluster)
+        cluster.start_nodes(*site.nodes)
+        cluster.wait_until_ready()
+        sync_panel(cluster, panel)
+    path = tmp_path / "sessions.csv"
+    path.write_text(f"{format_export_line()}{HEADER}tcp,203.0.113.9,1000,{SERVER},{SERVER_PORT},strong,long\n")
+    cluster.run("sessions", "import", path)
+    sessions_path = "servers/00000001.panel/sessions"
+    wait_until(lambda: site.fetch_json(sessions_path)["sessions"])
+    sessions = site.fetch_json(sessions_path, site.create_token("user-7.panel"))["sessions"]
+
+    reason = "the sync sends only the servers that differ from the panel's"
+    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason))
+    assert [session["client"] for session in sessions] == ["203.0.113.9:1000"]

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/replication/test_cluster.h"
@@ -104,6 +105,14 @@ TEST_F(FixedMirrorTest, StoppedTrackerOfAStaticMirrorHoldsExpiryUntilItReturns) 
   cluster.start_node(kTracker).routing = kUnrouted;
   EXPECT_FALSE(wait_for_expiry(kIdleTimeout));
   EXPECT_TRUE(wait_for_expiry(kExpiryBound - kIdleTimeout));
+}
+
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST_F(FixedMirrorTest, SessionExpiresAfterTheStopOfATrackerWhileNoTrackerHasBfd) {
+  end_tracker_bfd();
+  stop_node(kTracker);
+  const bool has_expired = wait_for_expiry(kExpiryBound);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_expired), "has_expired");
 }
 
 TEST_F(FixedMirrorTest, RestartWithinOneTickStartsAHoldWithAStaticMirror) {

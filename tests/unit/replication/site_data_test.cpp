@@ -369,6 +369,36 @@ TEST(TwoVoterDataTest, VoterKeepsBothItsImageAndAPartialSnapshot) {
   EXPECT_GT(cluster.get_node(2).table.get_counts().total, loaded_count);
 }
 
+// A known issue of the README. EXPECT_NONFATAL_FAILURE marks the check that is expected to fail.
+TEST(TwoVoterDataTest, VoterKeepsBothItsLargeImageAndAPartialSnapshot) {
+  constexpr size_t kLaterCount = 800;
+  TestCluster cluster{2, 1};
+  cluster.start_all();
+  cluster.options.bootstrap_deadline = Instant::min();
+  ASSERT_EQ(cluster.insert_sessions(kStoredCount, ProofLevel::kStrong), kStoredCount);
+  cluster.run_for(1s);
+  const std::vector<SharedBytes> image = cluster.get_node(0).get_image();
+  ASSERT_EQ(cluster.insert_sessions(kLaterCount, ProofLevel::kStrong), kLaterCount);
+  cluster.run_for(1s);
+  cluster.get_node(1).part_transmission_time = 20ms;
+  cluster.kill_node(2);
+  cluster.options.stored_rules = cluster.get_node(0).running_rules;
+  TestNode& voter = cluster.start_node(0);
+  voter.replica.defer_image(*image.front());  // As for an image of 64 MiB or more.
+  ASSERT_TRUE(cluster.run_until([&] { return voter.table.get_counts().total > kStoredCount; }));
+  const uint64_t loaded_count = voter.table.get_counts().total;
+  ASSERT_LT(loaded_count, kLaterCount);
+  cluster.options.stored_rules.reset();
+  cluster.start_node(1);
+  cluster.start_node(2);
+  ASSERT_TRUE(wait_for_image_request(cluster, voter.replica, 5s));
+  for (const SharedBytes& record : image) ASSERT_TRUE(voter.replica.restore_record(*record));
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.are_all_ready(); }));
+  const uint64_t session_count = cluster.get_node(2).table.get_counts().total;
+  ASSERT_GE(session_count, kStoredCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(session_count, loaded_count), "session_count");
+}
+
 /// A tracker is added, and all other nodes return with disks from before that.
 class AddedNodeTest : public SiteDataTest {
  protected:
