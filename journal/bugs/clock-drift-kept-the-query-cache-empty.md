@@ -11,3 +11,5 @@
 **Test.** `DatesAProbeReplyByItsTrackersClock` fails without the fix. The tester's case gives 50 of 50.
 
 **Cost.** A reply that waits for under 200 ms is used that much longer.
+
+**Still open,** found by another model tester: a drift of over 200 ms between two floods counts as a delay for 8 s, because no message measures it meanwhile. 38 to 46 of 50 browsers got a reply. The test's last check is expected to fail.

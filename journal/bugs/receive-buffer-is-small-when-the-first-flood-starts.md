@@ -20,3 +20,6 @@ The alert test's `overflow_sockets` needs 600 MB instead of 240 MB to overflow a
 
 **A regression of that fix,** found by a model tester: after a pause of 0.7 s with a BFD interval of 300 ms, the buffer was reduced below its content, and the running filter dropped 9,296 to 22,424 packets of sessions.
 It now keeps a capacity of 1.5 times its content. `ReducesItsReceiveBufferAtAnOldBacklogButKeepsRoomForInput` fails without that, and again checks that the socket gets the sizer's result.
+
+**A second regression, open:** after a pause of 1.5 s with a BFD interval of 1 s, at 350,000 single packets per second, the larger queue keeps the filter overloaded. 66% of joins succeed instead of 97%, and up to 12,337 packets
+of sessions are lost or over 1 s late, in three pairs of runs by a model tester. The default BFD interval, batched input and a pause of 0.7 s pass. The fix stays, because the old bug lost packets with the default settings.

@@ -1,5 +1,7 @@
 #include "node/soft_state/filter_soft_state.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/filter/test_filter.h"
 #include "tests/unit/soft_state/test_context.h"
 
@@ -75,6 +77,14 @@ TEST(FilterSoftState, DatesAProbeReplyByItsTrackersClock) {
   soft_state.handle_message(3, SourceReportTime{Instant(2s)}, context);
   soft_state.handle_message(3, ProbeReplyList{{reply}}, context);
   EXPECT_EQ(slot->get_reply_time(), context.now) << "after a drift of the clocks, which is no delay";
+
+  // A known issue of the README: no message measures the drift between two floods.
+  context.now += 1h + 300ms;
+  soft_state.handle_message(3, SourceReportTime{Instant(1h + 2s)}, context);
+  soft_state.handle_message(3, ProbeReplyList{{reply}}, context);
+  const Duration reply_age = context.now - slot->get_reply_time();
+  EXPECT_LE(reply_age, 360ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_age, Duration{}), "reply_age");
 }
 
 /// Returns the soft state's timeout 2 s after a route change, beside a busy worker and `other_count` other filters.
