@@ -8,7 +8,7 @@
 |---|---|
 | Loss in three cases | The promise stands. The README calls every other loss a bug. |
 | Deliberate drops | `not_protected` never concerns a session, because the look-up comes first. The limits on a session's fragments are a known issue. |
-| A push loses no packet | The switch loses none. A new `block` rule or cap is a deliberate drop. |
+| A push loses no packet | The promise stands. Its next sentence names a `block` rule and the cap as deliberate drops. |
 | No eviction | The promise stands. The drop above 140% is a known issue, with `FullTableOfAnotherBranchKeepsEverySession`. |
 | No address is banned | True of floods. Completed handshakes have limits per source. |
 | Three verdicts | There are four. |
