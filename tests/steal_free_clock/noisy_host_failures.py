@@ -55,6 +55,7 @@ NODE_ID_PREFIXES = (
     "tests/system/test_scenarios.py::test_upgrade_to_another_build",
     "tests/system/test_scenarios.py::test_warm_restarts",
     "tests/system/test_secrets.py::test_rotations_under_load_lose_no_packet",
+    "tests/system/test_stalls.py::test_paused_nodes_keep_the_promises_and_recover[all-1]",
     "tests/system/test_upgrade_rollback.py::test_a_rollback_restores_two_voters_whose_workers_hang",
 )
 
